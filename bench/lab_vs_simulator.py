@@ -50,10 +50,11 @@ def main() -> None:
     parser.add_argument("scenario", type=Path)
     parser.add_argument("--speedup", type=float, default=30)
     parser.add_argument("--run", type=Path)
+    parser.add_argument("--space", help="what each site had in that run, at the scenario's scale")
     args = parser.parse_args()
     with tempfile.TemporaryDirectory() as scratch:
         run, simulated = RunFolder(args.run or Path(scratch, "run")), Path(scratch, "simulated.jsonl")
-        duecast("simulate", args.scenario, "--history", simulated)
+        duecast("simulate", args.scenario, "--history", simulated, *(["--space", args.space] if args.space else []))
         if not args.run:
             duecast("lab", "replay", args.scenario, "--speedup", args.speedup, "--run", run.path)
         compare(args.scenario, run, simulated)

@@ -105,3 +105,10 @@ def test_a_run_ends_although_a_lost_copy_has_a_month_to_go() -> None:
     simulation.run()
     assert len(simulation.timings.replans_s) < 10
     assert run(scenario)[0].missed_destinations == 1
+
+
+def test_a_small_disk_refuses_a_copy_until_the_one_before_it_is_removed() -> None:
+    requests = tuple(ScenarioRequest(f"q{at_s}", at_s, "a", ("b",), 10, at_s + 7200) for at_s in (0, 60, 3600))
+    scenario = Scenario("small", 300, (Site("a"), Site("b")), (ScenarioLink("a", "b", 100),), requests)
+    _, history = simulate(scenario, space_bytes=15 * 10**12)
+    assert [answer.refusal for answer in history.answers] == [None, "no_space", None]

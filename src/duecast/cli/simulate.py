@@ -31,6 +31,7 @@ if TYPE_CHECKING:
 @click.option("--reserve", type=float, help="The share of each link that is never promised.")
 @click.option("--rounds", type=int, help="Rounds in a slot.")
 @click.option("--chunk", metavar="SIZE", help="Default: a hundredth of what the slowest link carries in a slot.")
+@click.option("--space", metavar="SIZE", help="What each site may store. Replicas then go when their request is over.")
 @click.option("--congestion-prices", is_flag=True, help="Policy: refuse copies that use congested links poorly.")
 @click.option("--urgent-share", default=0.0, help="Policy: keep this share of each link for copies due within 3 h.")
 @json_option
@@ -39,6 +40,7 @@ def simulate(
     history: BinaryIO | None,
     report: TextIO | None,
     what_if: tuple[tuple[str, str, str], ...],
+    space: str | None,
     as_json: bool,
     **tuning: Any,
 ) -> None:
@@ -50,9 +52,9 @@ def simulate(
     variants = {scenario.name: scenario} | {
         f"with {a}-{b} at {rate}": _with(scenario, a, b, rate) for a, b, rate in what_if
     }
-    results = []
+    results, space_bytes = [], parse_size_bytes(space, "--space") if space else None
     for title, variant in variants.items():
-        result, happened = summary.simulate(variant, settings, history if variant is scenario else None)
+        result, happened = summary.simulate(variant, settings, history if variant is scenario else None, space_bytes)
         click.echo(msgspec.json.encode(replace(result, scenario=title)) if as_json else _describe(title, result))
         results.append((title, variant, result, happened))
     if report:

@@ -28,11 +28,14 @@ class Transfer(NamedTuple):
 @dataclass
 class Mover:
     site: str
+    free_bytes: int
+    """Published files are the user's, and take none of it."""
     up: bool = True
     up_since_s: float = 0.0
     held: dict[str, Chunks] = field(default_factory=dict)
     landed: set[str] = field(default_factory=set)
     orders: Orders | None = None
+    used_bytes: dict[str, int] = field(default_factory=dict)
     unreported: dict[str, None] = field(default_factory=dict)
     reports: int = 0
     credit_bytes: dict[str, float] = field(default_factory=dict)
@@ -51,15 +54,19 @@ class Mover:
         }
         self.unreported, self.reports = {}, self.reports + 1
         obeying = (self.orders.term, self.orders.version) if self.orders else (0, 0)
-        return Inventory(self.site, "simulated", self.reports, full, holdings, UNLIMITED_BYTES, now_s, obeying)
+        return Inventory(self.site, "simulated", self.reports, full, holdings, self.free_bytes, now_s, obeying)
 
-    def hold(self, dataset: str, chunks: Chunks) -> None:
+    def receive(self, dataset: str, chunks: Chunks, size_bytes: int) -> None:
         self.unreported[dataset] = None
-        if chunks:
-            self.held[dataset] = chunks
-        else:
-            self.held.pop(dataset, None)
-            self.landed.discard(dataset)
+        self.held[dataset] = self.held.get(dataset, 0) | chunks
+        self.used_bytes[dataset] = self.used_bytes.get(dataset, 0) + size_bytes
+        self.free_bytes -= size_bytes
+
+    def drop(self, dataset: str) -> None:
+        self.unreported[dataset] = None
+        self.free_bytes += self.used_bytes.pop(dataset, 0)
+        del self.held[dataset]
+        self.landed.discard(dataset)
 
     def unneeded(self) -> list[str]:
         """The datasets that its orders say to delete."""
@@ -72,8 +79,8 @@ class Mover:
 
 
 class Network:
-    def __init__(self, topology: Topology, settings: Settings) -> None:
-        self.movers = {site.name: Mover(site.name) for site in topology.sites}
+    def __init__(self, topology: Topology, settings: Settings, space_bytes: int | None) -> None:
+        self.movers = {site.name: Mover(site.name, space_bytes or UNLIMITED_BYTES) for site in topology.sites}
         self.datasets: dict[str, Dataset] = {}
         self.published_s: dict[str, float] = {}
         self._settings = settings
@@ -90,7 +97,8 @@ class Network:
         mover = self.movers[fault.site]
         mover.up, mover.up_since_s, mover.orders = fault.kind == "site_up", now_s, None
         if mover.up and fault.disk == "empty":
-            mover.held, mover.landed = {}, set()
+            for dataset in list(mover.held):
+                mover.drop(dataset)
 
     def carry(self, start_s: float) -> list[Transfer]:
         """What crosses the links in one round. Nothing arrives until the caller says so."""

@@ -6,6 +6,7 @@ import math
 import time
 from collections import Counter
 from collections.abc import Callable
+from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import partial
 from itertools import count
@@ -13,7 +14,7 @@ from itertools import count
 from duecast.controller.core import Core, warm_up
 from duecast.model.api import Caller, CapacityChange, Submission
 from duecast.model.dataset import Dataset, chunk_bytes_for
-from duecast.model.errors import Conflict, Invalid
+from duecast.model.errors import Conflict, Invalid, NotFound
 from duecast.model.events import Event
 from duecast.model.scenario import Fault, Scenario, ScenarioRequest
 from duecast.model.settings import Settings
@@ -38,10 +39,14 @@ class Timings:
 
 
 class Simulation:
-    def __init__(self, scenario: Scenario, settings: Settings, history: History) -> None:
+    def __init__(
+        self, scenario: Scenario, settings: Settings, history: History, space_bytes: int | None = None
+    ) -> None:
+        """With `space_bytes` every site has so much, and users remove their replicas soon after a request is over."""
         warm_up()
         self._topology, self._settings, self._history = scenario.topology(), settings, history
-        self._network = Network(self._topology, settings)
+        self._network = Network(self._topology, settings, space_bytes)
+        self._tidy_users = space_bytes is not None
         self._saved: dict[str, bytes] = {}
         self._terms, self._order = count(1), count()
         self._agenda: list[tuple[float, int, Callable[[], None]]] = []
@@ -150,6 +155,8 @@ class Simulation:
     def _tell(self, events: list[Event]) -> None:
         for event in events:
             self._history.told(event)
+            if self._tidy_users and event.request and event.kind in ("complete", "complete_late"):
+                self._at(self._now_s, partial(self._tidy, event.request))
 
     # The scenario.
 
@@ -177,6 +184,12 @@ class Simulation:
         self._network.datasets[id_], source.held[id_] = dataset, dataset.whole
         source.landed.add(id_)
         self._network.published_s[id_] = now_s
+
+    def _tidy(self, request: str) -> None:
+        view = self.core.request(request, self._now_s)
+        for destination in view.destinations if view.state != "active" else ():
+            with suppress(Conflict, NotFound):  # the last destinations often complete together
+                self.core.remove_replica(view.dataset.id, destination.site, CALLER, self._now_s)
 
     def _fail(self, fault: Fault) -> None:
         if fault.kind == "controller_crash":
@@ -206,8 +219,8 @@ class Simulation:
         for transfer in self._network.carry(start_s):
             self._last_change_s = self._now_s
             dataset, receiver = transfer.dataset, self._network.movers[transfer.receiver]
-            receiver.hold(dataset.id, receiver.held.get(dataset.id, 0) | transfer.chunks)
-            self._sent_bytes[transfer.sender, transfer.receiver] += dataset.bytes_in(transfer.chunks)
+            receiver.receive(dataset.id, transfer.chunks, size_bytes := dataset.bytes_in(transfer.chunks))
+            self._sent_bytes[transfer.sender, transfer.receiver] += size_bytes
             self._history.transferred(transfer, start_s, self._now_s)
             if receiver.held[dataset.id] == dataset.whole and self._history.is_destination(dataset.id, receiver.site):
                 receiver.landed.add(dataset.id)
@@ -221,4 +234,4 @@ class Simulation:
         for mover in self._network.movers.values():
             for dataset in mover.unneeded() if mover.up else ():
                 self._history.dropped(dataset, mover.site, mover.held[dataset], self._now_s)
-                mover.hold(dataset, 0)
+                mover.drop(dataset)

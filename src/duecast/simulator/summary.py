@@ -43,11 +43,14 @@ class Summary(Struct, frozen=True):
 
 
 def simulate(
-    scenario: Scenario, settings: Settings | None = None, history_file: BinaryIO | None = None
+    scenario: Scenario,
+    settings: Settings | None = None,
+    history_file: BinaryIO | None = None,
+    space_bytes: int | None = None,
 ) -> tuple[Summary, History]:
     settings = settings or scenario.settings()
     history = History(history_file, settings)
-    simulation = Simulation(scenario, settings, history)
+    simulation = Simulation(scenario, settings, history, space_bytes)
     simulation.run()
     answers = history.answers
     kinds = {name: [answer.landed for answer in answers if wanted(answer.request)] for name, wanted in KINDS.items()}

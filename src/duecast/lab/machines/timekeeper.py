@@ -12,7 +12,7 @@ from duecast.lab.machines.beacon import Beacon, Phase
 from duecast.lab.machines.kit import Kit, Piece
 from duecast.lab.records import append_line
 from duecast.lab.remote import LabError
-from duecast.lab.replay.copies import OVERTIME_SLOTS, PUBLISH_AHEAD_S
+from duecast.lab.replay.copies import OVERTIME_SLOTS, lead_in_s
 from duecast.lab.replay.stage import PATIENCE_S
 from duecast.model.errors import Invalid, Unavailable
 
@@ -30,7 +30,7 @@ async def keep_time(kit: Kit, piece: Piece, say: Callable[[str], None]) -> None:
         with closing((await loop.create_datagram_endpoint(lambda: beacon, local_addr=address))[0]):
             if late := await _until(kit, beacon, Phase.READY, READY_S):
                 raise LabError(f"nobody plays {late}")
-            beacon.start_s = beacon.now_s() + PUBLISH_AHEAD_S
+            beacon.start_s = beacon.now_s() + lead_in_s(kit.miniature)
             piece.start.write_text(repr(beacon.start_s))
             clock, scenario = kit.miniature.clock(beacon.start_s, beacon.now_s), kit.miniature.scenario
             say(f"Time zero is {clock.real(0).timestamp():.3f}.")

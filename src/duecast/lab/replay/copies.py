@@ -15,6 +15,7 @@ from duecast.audit.run import Call, Tree
 from duecast.audit.trees import digest_tree
 from duecast.lab.files import write_dataset
 from duecast.lab.replay.stage import Stage, insist
+from duecast.lab.scale import Miniature
 from duecast.model.api import RequestView, Submission
 from duecast.model.dataset import Dataset
 from duecast.model.errors import Conflict, DuecastError, Invalid, NotFound
@@ -22,8 +23,7 @@ from duecast.model.scenario import ScenarioRequest
 
 T = TypeVar("T")
 
-PUBLISH_AHEAD_S = 6.0
-"""Real seconds. A dataset is at its source when its request arrives, so writing and hashing it come before."""
+_PUBLISH_AHEAD_S, _PUBLISH_BYTES_PER_S = 6.0, 40e6
 OVERTIME_SLOTS = 2
 """A copy that is this late is cancelled, since one that has lost its only source would never end."""
 _LANDED = ("complete", "complete_late")
@@ -31,6 +31,17 @@ _LANDED = ("complete", "complete_late")
 
 def dataset_name(number: int) -> str:
     return f"dataset-{number}"
+
+
+def publish_ahead_s(miniature: Miniature, request: ScenarioRequest) -> float:
+    """Real seconds. A dataset is at its source when its request arrives, so writing and hashing it come before."""
+    return _PUBLISH_AHEAD_S + miniature.size_bytes(request.size_tb) / _PUBLISH_BYTES_PER_S
+
+
+def lead_in_s(miniature: Miniature) -> float:
+    """Real seconds that the first users need before time zero."""
+    requests = miniature.scenario.requests
+    return max([0.0, *(publish_ahead_s(miniature, each) - each.at_s / miniature.speedup for each in requests)])
 
 
 class Answer(Struct, frozen=True):
@@ -75,7 +86,7 @@ class Copy:
     async def _published_on_arrival(self) -> tuple[Dataset, str]:
         """A source that is down has a slot to come back in. One that lost its disk meanwhile is given new files."""
         clock, at_s = self._stage.clock, self.request.at_s
-        await clock.sleep_until(at_s - PUBLISH_AHEAD_S * clock.speedup)
+        await clock.sleep_until(at_s - publish_ahead_s(self._stage.miniature, self.request) * clock.speedup)
         problem = "its mover could not be reached, or lost its disk"
         with suppress(TimeoutError):
             async with asyncio.timeout(clock.wait_s(at_s + 1.5 * self._stage.miniature.scenario.slot_s)):

@@ -16,7 +16,7 @@ from duecast.audit.run import Counters, RunFolder, Scale
 from duecast.lab.lab import Lab
 from duecast.lab.layout import Layout
 from duecast.lab.remote import LabError
-from duecast.lab.replay.copies import PUBLISH_AHEAD_S, Copy
+from duecast.lab.replay.copies import Copy, lead_in_s
 from duecast.lab.replay.faults import Episode, Faults, scripted
 from duecast.lab.replay.history import History
 from duecast.lab.replay.stage import Stage
@@ -82,7 +82,7 @@ def replay(
     run.create(msgspec.json.encode(miniature.scenario), Scale(miniature.speedup, miniature.bytes_per_tb))
 
     async def play() -> None:
-        clock = miniature.clock(time.time() + PUBLISH_AHEAD_S / 2)
+        clock = miniature.clock(time.time() + max(3.0, lead_in_s(miniature) / 2))
         async with lab.async_client() as client:
             stage = Stage(lab.layout, frozenset(lab.names.sites), client, miniature, clock, run)
             await _Player(stage, lab, report).play(episodes)
