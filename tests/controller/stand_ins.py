@@ -19,6 +19,8 @@ import msgspec
 from aiohttp import web
 
 from duecast.config import Cluster, load_cluster, split_address
+from duecast.lab.layout import Layout
+from duecast.lab.records import append_line
 from duecast.model import chunks
 from duecast.model.api import Publication
 from duecast.model.dataset import Dataset, chunk_bytes_for
@@ -74,13 +76,16 @@ class StandIn:
             patience.reschedule(asyncio.get_running_loop().time() + 2)
             self._carry_out()
             if message.type is aiohttp.WSMsgType.BINARY:
-                self._orders = orders = msgspec.msgpack.decode(message.data, type=Orders)
-                self._fetches = sorted((f for pull in orders.pulls for f in pull.fetches), key=lambda f: -f.round)
-                self._wholes = {duty.dataset.id: duty.dataset.whole for duty in orders.duties if duty.promises}
-                self._promises = {
-                    duty.dataset.id: tuple(dict(duty.promises)) for duty in orders.duties if duty.promises
-                }
+                self._obey(msgspec.msgpack.decode(message.data, type=Orders))
             await self._report(socket, full=False)
+
+    def _obey(self, orders: Orders) -> None:
+        self._orders = orders
+        self._fetches = sorted((f for pull in orders.pulls for f in pull.fetches), key=lambda f: -f.round)
+        self._wholes = {duty.dataset.id: duty.dataset.whole for duty in orders.duties if duty.promises}
+        self._promises = {duty.dataset.id: tuple(dict(duty.promises)) for duty in orders.duties if duty.promises}
+        line = {"event": "orders", "site": self._site, "planned_s": orders.planned_s, "leader_s": time.time()}
+        append_line(Layout(self._cluster.path.parent).record(self._site), line)
 
     def _carry_out(self) -> None:
         while self._fetches and self._fetches[-1].round < self._cluster.settings.round_at(time.time()):

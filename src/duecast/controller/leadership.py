@@ -30,8 +30,8 @@ class Leadership:
         self, cluster: Cluster, name: str, term: Term, clock: ClusterClock, peers: Peers, metrics: Metrics
     ) -> None:
         self.cluster, self.name, self.term, self.clock, self.peers = cluster, name, term, clock, peers
-        self._tasks = asyncio.TaskGroup()
-        self.movers = Movers(term, cluster.settings, clock, self._report)
+        self._tasks, self._metrics = asyncio.TaskGroup(), metrics
+        self.movers = Movers(term, cluster.settings, clock, metrics, self._report)
         self.commits = Commits(term, clock, metrics, self.movers.send)
         self.decider = Decider(clock, self.commits, metrics)
         self.receipts = Receipts(term.saved, self.commits.save)
@@ -54,6 +54,7 @@ class Leadership:
             try:
                 self.serving = True
                 tasks.create_task(self._watch_lease())
+                tasks.create_task(self._metrics.tell_load(self.cluster.settings.slot_s))
                 core = await self._take_over()
                 for loop in self.decider.run(core), self.commits.run(core), self._tick(core):
                     tasks.create_task(loop)

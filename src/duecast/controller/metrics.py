@@ -1,15 +1,21 @@
 """What Prometheus is told. deploy/ has the alerts and the dashboard that go with it."""
 
+import asyncio
+import logging
+import time
 from collections.abc import Iterable, Iterator, Mapping
 from dataclasses import dataclass
 from typing import get_args
 
+import psutil
 from prometheus_client import CollectorRegistry, Counter, Gauge, Histogram, ProcessCollector, generate_latest
 from prometheus_client.core import GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
 from duecast.model.api import Status
 from duecast.model.events import Event, Kind
+
+log = logging.getLogger(__name__)
 
 _SECONDS = (0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1, 2.5, 5, 10)
 
@@ -32,6 +38,8 @@ class Metrics:
         self._replan = seconds("replan", "A replan or a repair.", buckets=(*_SECONDS[3:], 30, 100, 300))
         self._calls = counter("calls", "Calls of the API.", "operation", "status")
         self._written = counter("ledger_written_bytes", "Values written to the ledger.")
+        self.from_movers = counter("received_from_movers_bytes", "Inventories, without their headers.")
+        self.to_movers = counter("sent_to_movers_bytes", "Orders and heartbeats, without their headers.")
         self._events = counter("events", "Events that this controller saved.", "kind")
         self.terms = counter("terms", "Terms that this controller began.")
         self.failures = counter("failures", "Terms that ended in a bug.")
@@ -58,6 +66,28 @@ class Metrics:
     def happened(self, events: Iterable[Event]) -> None:
         for event in events:
             self._events.labels(event.kind).inc()
+
+    async def tell_load(self, every_s: float) -> None:
+        """In the log too, so that the load can be read after a run that nobody scraped."""
+        began_s, before = time.monotonic(), self._totals()
+        while True:
+            await asyncio.sleep(every_s)
+            now_s, totals = time.monotonic(), self._totals()
+            load = {name: round((total - before[name]) / (now_s - began_s), 3) for name, total in totals.items()}
+            memory_bytes = psutil.Process().memory_info().rss
+            words = 100 * load["cores"], now_s - began_s, memory_bytes >> 20
+            log.info("used %.0f%% of a core for %.0f s, in %d MiB", *words, extra=load | {"memory_bytes": memory_bytes})
+            began_s, before = now_s, totals
+
+    def _totals(self) -> dict[str, float]:
+        samples = {sample.name: sample.value for metric in self._registry.collect() for sample in metric.samples}
+        return {
+            "cores": time.process_time(),
+            "received_bytes_per_s": samples["duecast_received_from_movers_bytes_total"],
+            "sent_bytes_per_s": samples["duecast_sent_to_movers_bytes_total"],
+            "ledger_writes_per_s": samples["duecast_commit_seconds_count"],
+            "ledger_bytes_per_s": samples["duecast_ledger_written_bytes_total"],
+        }
 
     def render(self, snapshot: "Snapshot") -> bytes:
         self._pause.set(self._longest_pause_s)

@@ -11,6 +11,7 @@ from aiohttp import WSMsgType, web
 
 from duecast.controller import crash_points
 from duecast.controller.clock import ClusterClock
+from duecast.controller.metrics import Metrics
 from duecast.ledger import Term
 from duecast.model.orders import Inventory, Orders
 from duecast.model.settings import Settings
@@ -35,9 +36,15 @@ class _Line:
 
 class Movers:
     def __init__(
-        self, term: Term, settings: Settings, clock: ClusterClock, report: Callable[[Inventory], Awaitable[bool]]
+        self,
+        term: Term,
+        settings: Settings,
+        clock: ClusterClock,
+        metrics: Metrics,
+        report: Callable[[Inventory], Awaitable[bool]],
     ) -> None:
         self._term, self._settings, self._clock, self._report = term, settings, clock, report
+        self._metrics = metrics
         self._lines: dict[str, _Line] = {}
         self._unsent = 0
         self._closed = False
@@ -102,6 +109,7 @@ class Movers:
                 return "it is silent"
             if message.type is not WSMsgType.BINARY or line.transport.is_closing():
                 return None
+            self._metrics.from_movers.inc(len(message.data))
             try:
                 inventory = _decode_inventory(message.data)
             except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
@@ -127,10 +135,12 @@ class Movers:
                 if not self._term.holds():  # we may have been frozen since the orders were saved
                     continue
                 if line.orders is None:
-                    await socket.send_str(f"{self._clock.now_s():.4f}")
+                    await socket.send_str(beat := f"{self._clock.now_s():.4f}")
+                    self._metrics.to_movers.inc(len(beat))
                     continue
                 orders, line.orders = msgspec.structs.replace(line.orders, clock_s=self._clock.now_s()), None
-                await socket.send_bytes(msgspec.msgpack.encode(orders))
+                await socket.send_bytes(frame := msgspec.msgpack.encode(orders))
+                self._metrics.to_movers.inc(len(frame))
                 self._unsent -= 1
                 if self._unsent > 0:
                     crash_points.reach("orders-half-sent")

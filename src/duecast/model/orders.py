@@ -68,6 +68,8 @@ class Orders(Struct, frozen=True):
     duties: tuple[Duty, ...]
     removals: tuple[str, ...] = ()
     """Datasets whose replica is to be deleted. For a published one the mover forgets it, and leaves the files."""
+    planned_s: float = 0.0
+    """When the last replan behind these orders began. They take in every slot and fault until then."""
 
 
 class Holding(Struct, frozen=True, array_like=True, gc=False):

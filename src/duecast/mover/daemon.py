@@ -116,7 +116,9 @@ class Mover:
 
     def _obey(self, orders: Orders) -> None:
         if self._core.adopt(orders, time.monotonic()):
-            self._keeper.record.write("orders", {"site": orders.site, "term": orders.term, "version": orders.version})
+            stamp = {"site": orders.site, "term": orders.term, "version": orders.version}
+            times = {"planned_s": orders.planned_s, "leader_s": self._core.leader_s(time.monotonic())}
+            self._keeper.record.write("orders", stamp | times)
             self._unsaved.set()
             self._act()
         elif orders.term < self._core.obeying[0]:

@@ -19,7 +19,7 @@ class OrderBook:
     def __init__(self, planner: Planner, sites: Sites, capacity: Capacity, term: int) -> None:
         self._planner, self._backbone, self._sites, self._capacity = planner, planner.backbone, sites, capacity
         self.term, self._version = term, 0
-        self.fill = Fill()
+        self.fill, self._planned_s = Fill(), 0.0
         self.reach_round = planner.now_round + planner.settings.ahead_slots * planner.settings.rounds
         """Bookings before this round are ordered."""
         self._booked: list[dict[str, list[Fetch]]] = [{} for _ in self._backbone.ends]
@@ -90,8 +90,8 @@ class OrderBook:
                 self._fetches.pop(link, None)
             self.renew(site)
 
-    def work_ahead(self, fill: Fill) -> None:
-        self.fill = fill
+    def work_ahead(self, fill: Fill, planned_s: float) -> None:
+        self.fill, self._planned_s = fill, planned_s
         self._fetches.clear()
         self._due_s = dict.fromkeys(range(len(self._duties)), 0.0)
 
@@ -116,8 +116,8 @@ class OrderBook:
         duties = tuple(self._duties[site].values())
         if removals:
             duties = tuple(duty for duty in duties if duty.dataset.id not in removals)
-        name = backbone.names[site]
-        return Orders(name, self.term, self._version, now_s, tuple(pulls), serves, duties, tuple(sorted(removals)))
+        stamp = backbone.names[site], self.term, self._version, now_s
+        return Orders(*stamp, tuple(pulls), serves, duties, tuple(sorted(removals)), self._planned_s)
 
     def _fetches_on(self, link: int) -> tuple[Fetch, ...]:
         if link not in self._fetches:

@@ -59,7 +59,7 @@ class Replanner:
 
     def _replan(self, *, routine: bool) -> Iterator[None]:
         planner, orders, faults = self._planner, self._orders, self._faults
-        rounds = planner.settings.rounds
+        rounds, began_s = planner.settings.rounds, self._now_s
         self._capacity.refresh(self._now_s)
         stale, self._sites.stale_datasets = self._sites.stale_datasets, set()
         yield from release(planner, stale)
@@ -81,7 +81,7 @@ class Replanner:
         for dataset, relays in ahead.relays.items():
             for record in self._requests.active.get(dataset, ())[:1]:
                 orders.pin(record.dataset, relays)
-        orders.work_ahead(ahead)
+        orders.work_ahead(ahead, began_s)
         yield
         if routine:
             self._requests.forget_old(self._now_s)
