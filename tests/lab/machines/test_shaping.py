@@ -19,13 +19,14 @@ from tests.programs import needs, needs_namespaces
 HOSTS = {"a": "127.0.0.8", "r": "127.0.0.9", "b": "127.0.0.10"}
 
 
-def flood(shaper: Shaper, site: str) -> float:
+def flood(shaper: Shaper, site: str, port: int = 7400, own_port: int = 0) -> float:
     """The rate that the counter of the link to `site` shows."""
     before, began_s = shaper.sent_bytes()[site], time.monotonic()
     with socket.socket(type=socket.SOCK_DGRAM) as sender, socket.socket(type=socket.SOCK_DGRAM) as receiver:
-        receiver.bind((HOSTS[site], 9))
+        sender.bind((HOSTS["r"], own_port))
+        receiver.bind((HOSTS[site], port))
         while time.monotonic() < began_s + 1:
-            sender.sendto(bytes(1400), (HOSTS[site], 9))
+            sender.sendto(bytes(1400), (HOSTS[site], port))
     return 8 * (shaper.sent_bytes()[site] - before) / (time.monotonic() - began_s)
 
 
@@ -44,7 +45,8 @@ def test_each_link_has_its_own_rate_and_counter(tmp_path: Path) -> None:
         assert counted["b"] == 0
         shaper.shape({"b": 2_000_000})
         assert shaper.sent_bytes()["a"] >= counted["a"]
-        assert 1e6 < flood(shaper, "b") < 2.1e6
+        assert 1e6 < flood(shaper, "b", port=9, own_port=7400) < 2.1e6
+        assert flood(shaper, "a", port=7401) == 0, "a controller on a neighbour's machine is not reached over the link"
         shaper.clear()
         with pytest.raises(LabError, match="not shaped"):
             shaper.sent_bytes()

@@ -1,4 +1,7 @@
-"""Shapes one machine's links with `tc`: a class for each neighbour, chosen by address. Other traffic is left alone."""
+"""Shapes one machine's links with `tc`: a class for each neighbour. Other traffic is left alone.
+
+A class is chosen by the neighbour's address and either mover's port, since a site's machine may also run a controller.
+"""
 
 import json
 import socket
@@ -54,12 +57,14 @@ class Shaper:
         yield f"class replace {where} parent 1: classid 1:{handle} htb {bucket}"
         yield f"qdisc replace {where} parent 1:{handle} handle {handle}: bfifo limit {limit}"
         if with_filter:
-            host, _ = self._cluster.address_over_link(neighbour, self._site)
+            host, its_port = self._cluster.address_over_link(neighbour, self._site)
+            _, own_port = self._cluster.address_over_link(self._site, neighbour)
             try:
                 match = f"match ip dst {socket.gethostbyname(host)}/32"
             except OSError as error:
                 raise Invalid("address", f"cannot find {neighbour}'s host {host!r}: {error}") from None
-            yield f"filter add {where} parent 1: protocol ip prio 1 u32 {match} flowid 1:{handle}"
+            for port in f"match ip dport {its_port} 0xffff", f"match ip sport {own_port} 0xffff":
+                yield f"filter add {where} parent 1: protocol ip prio 1 u32 {match} {port} flowid 1:{handle}"
 
     def _queues(self) -> dict[str, int]:
         queues = json.loads(_tc("-json", "-statistics", "qdisc", "show", "dev", self._device))
