@@ -64,35 +64,33 @@ def test_a_digest_stands_in_for_a_deleted_replica(tmp_path: Path) -> None:
     assert not broken(run)
 
 
-@pytest.mark.parametrize(
-    ("frozen_s", "verdict"), [((700, 888), set()), ((850, 888), {"transfers_fit"}), ((700, 820), {"transfers_fit"})]
-)
-def test_a_chunk_outlives_its_sender_only_in_the_buffer_of_a_frozen_receiver(
-    tmp_path: Path, frozen_s: tuple[float, float], verdict: set[str]
+@pytest.mark.parametrize("frozen_s", [(700, 888), (850, 888), (700, 820)])
+def test_no_chunk_outlives_its_sender_not_even_at_a_frozen_receiver(
+    tmp_path: Path, frozen_s: tuple[float, float]
 ) -> None:
     run = RealRun(tmp_path)
     run.faults += [Injection("site_down", 800, 1000, site="ams"), Injection("site_freeze", *frozen_s, site="hub")]
-    assert broken(run) == verdict
+    assert broken(run) == {"transfers_fit"}
 
 
 @pytest.mark.parametrize(
-    ("faults", "verdict"),
+    "fault",
     [
-        ([], {"proof_holds"}),
-        ([Injection("site_down", 100, 405, site="lon")], set()),
-        ([Injection("site_down", 100, 300, site="lon")], {"proof_holds"}),
-        ([Injection("link_loss", 100, 405, a="lon", b="fra")], set()),
-        ([Injection("link_loss", 100, 405, a="lon", b="mad")], {"proof_holds"}),
+        Injection("site_down", 100, 405, site="lon"),
+        Injection("site_down", 100, 500, site="lon"),
+        Injection("site_freeze", 100, 500, site="lon"),
+        Injection("site_cut_off", 100, 500, site="lon"),
+        Injection("link_loss", 100, 405, a="lon", b="fra"),
+        Injection("link_loss", 100, 500, a="lon", b="fra"),
     ],
-    ids=["no fault", "just back", "long back", "measured lower", "another link"],
 )
-def test_a_proof_may_rest_on_what_the_controller_could_not_yet_know_better(
-    tmp_path: Path, faults: list[Injection], verdict: set[str]
-) -> None:
+def test_a_proof_may_rest_on_no_fault_but_a_declared_rate(tmp_path: Path, fault: Injection) -> None:
     run = RealRun(tmp_path)
     find(run.history, "refused")["proof"] = {"sites": ["fra"], "start": 450, "end": 3000, "claims": []}
-    run.faults += faults
-    assert broken(run) == verdict
+    run.faults = [fault]
+    assert broken(run) == {"proof_holds"}
+    run.faults = [Injection("link_capacity", 100, 500, a="lon", b="fra")]
+    assert not broken(run)
 
 
 def test_an_old_disk_may_fetch_a_chunk_once_more(tmp_path: Path) -> None:

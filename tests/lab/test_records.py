@@ -36,13 +36,16 @@ def test_a_restart_does_not_erase_what_a_link_carried_earlier_in_the_slot() -> N
         scheduled(10, 1, 900),
         {"event": "transfer", "t": 15, "from": "a", "bytes": 500},
         {"event": "holds", "t": 17},
-        scheduled(17, 54, 300),
-        {"event": "transfer", "t": 17.5, "from": "a", "bytes": 100},
         scheduled(18, 1, 200),
         scheduled(20, 2, 900),
     ]
     mended = whole_schedules(record, Settings(slot_s=10))
-    assert [(line["slot"], line["bytes"]) for line in mended] == [(1, 900), (1, 800), (2, 900)]
+    assert [(line["slot"], line["bytes"]) for line in mended] == [(1, 900), (1, 700), (2, 900)]
+
+
+def test_a_schedule_for_the_wrong_slot_reaches_the_judges() -> None:
+    record = [scheduled(17, 54, 10**9), scheduled(18, 1, 200)]
+    assert list(whole_schedules(record, Settings(slot_s=10))) == record
 
 
 def test_a_line_goes_by_the_surer_of_the_readings_around_it(tmp_path: Path) -> None:

@@ -74,12 +74,9 @@ def _sent(arc: str, samples: list[Sample]) -> int:
 
 
 def _binding_s(facts: Facts, limit: Limit) -> float:
-    """A planned rate binds on the dot. News of a failure needs a controller to pass it on, so a failover delays it."""
-    if any(set(f.targets[0]) == set(limit.link) for f in facts.record.faults if _plans(f, limit.start_s)):
-        return limit.start_s
-    near = facts.faults(limit.start_s - _AT_ONCE_S, limit.start_s + _AT_ONCE_S, "controller", "quorum")
-    failover = any(abs(fault.start_s - limit.start_s) < _AT_ONCE_S for fault in near)
-    return limit.start_s + (SLOT_S / 2 if failover else _AT_ONCE_S)
+    """A planned rate binds on the dot, and any other a second after the answer, whatever else has failed."""
+    planned = any(set(f.targets[0]) == set(limit.link) for f in facts.record.faults if _plans(f, limit.start_s))
+    return limit.start_s + (0 if planned else _AT_ONCE_S)
 
 
 def _plans(fault: Fault, time_s: float) -> bool:

@@ -16,8 +16,6 @@ Arc: TypeAlias = tuple[str, str]
 """One direction of a link: the sender, then the receiver."""
 
 TB_PER_GBIT = 1 / 8000
-_NOTICE_GRACES, _PROBE_GRACES = 5, 40
-"""A quarter of a slot and two slots, in a real run. A simulation has no grace."""
 
 
 def until_s(fault: Injection) -> float:
@@ -101,16 +99,6 @@ class Backbone:
             if change.gbps < nominal_gbps:
                 self.faults.append(replace(change, end_s=min(until_s(change), next_s)))
         return Capacity(steps)
-
-    def seems_down(self, site: str, t: float) -> bool:
-        """To a controller, which needs a moment to hear that it is back."""
-        silences = (f for f in self.faults if f.site == site and f.kind in ("site_down", "site_freeze", "site_cut_off"))
-        return any(f.start_s <= t < until_s(f) + _NOTICE_GRACES * self.grace_s for f in silences)
-
-    def is_ailing(self, a: str, b: str, t: float) -> bool:
-        """It has a fault that nobody declared, or has had one since its movers last probed it."""
-        losses = (f for f in self.faults if f.kind == "link_loss" and {f.a, f.b} == {a, b})
-        return any(f.start_s <= t < until_s(f) + _PROBE_GRACES * self.grace_s for f in losses)
 
 
 def sites_between(neighbours: Mapping[str, Iterable[str]], source: str, destination: str) -> set[str]:

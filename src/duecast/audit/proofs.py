@@ -26,10 +26,7 @@ def flaw_in_proof(
     settings: Settings | None,
     chunk_tb: float,
 ) -> str | None:
-    """Judged by what could be known at `t`: the rates then declared, and the sites then up.
-
-    A link with a hidden fault has the rate that its movers measured, which the audit cannot know. It counts as closed.
-    """
+    """Judged by the rates declared at `t`. A site that is down counts as up, and a hidden fault closes nothing."""
     if settings is None:
         return "the history does not state its settings"
     round_s = settings.slot_s / settings.rounds
@@ -42,17 +39,16 @@ def flaw_in_proof(
     if len({claim.request for claim in proof.claims}) < len(proof.claims):
         return "it counts a claim twice"
 
-    inside = [site for site in proof.sites if not backbone.seems_down(site, t)]
     entering_tb_s = [
         TB_PER_GBIT * min(backbone.capacity[sender, site].gbps_at(t + lag) for lag in (-backbone.grace_s, 0))
-        for site in inside
+        for site in proof.sites
         for sender in backbone.neighbours[site]
-        if sender not in proof.sites and not backbone.seems_down(sender, t) and not backbone.is_ailing(sender, site, t)
+        if sender not in proof.sites
     ]
     # In a real run the last chunks to arrive have not been reported yet.
     unreported_tb = sum(entering_tb_s) * backbone.grace_s
     for claim in proof.claims:
-        if flaw := _flaw_in_claim(claim, copies.get(claim.request), proof, inside, horizon_s, unreported_tb):
+        if flaw := _flaw_in_claim(claim, copies.get(claim.request), proof, horizon_s, unreported_tb):
             return f"the claim of {claim.request} {flaw}"
     # Only whole chunks are booked: the last one counts in full, and each link may have part of one left over.
     needed_tb = math.ceil(request.size_tb / chunk_tb - ROUNDING) * chunk_tb + sum(claim.tb for claim in proof.claims)
@@ -61,15 +57,13 @@ def flaw_in_proof(
     return None if needed_tb > bookable_tb else f"{needed_tb:.2f} TB are needed, and {bookable_tb:.2f} can be booked"
 
 
-def _flaw_in_claim(
-    claim: Claim, copy: Copy | None, proof: Proof, inside: list[str], horizon_s: float, unreported_tb: float
-) -> str | None:
+def _flaw_in_claim(claim: Claim, copy: Copy | None, proof: Proof, horizon_s: float, unreported_tb: float) -> str | None:
     if copy is None or copy.answer.promised_s > horizon_s:
         return "is no promise that falls due in the window"
     if proof.sites.isdisjoint(copy.request.destinations):
         return "has no destination among the sites"
     missing = copy.whole
-    for site in inside:
+    for site in proof.sites:
         missing &= ~copy.held.get(site, 0)
     missing_tb = missing.bit_count() * copy.answer.chunk_tb
     if claim.tb > missing_tb * (1 + ROUNDING) + unreported_tb + ROUNDING:

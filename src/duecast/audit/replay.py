@@ -160,18 +160,8 @@ class Replay:
         self.carried_tb[arc][event.start, event.t] += copy.volume_tb(chunks)
         for site in arc:
             for crash in self.backbone.crashes.get(site, ()):
-                if min(event.t, until_s(crash)) - max(event.start, crash.start_s) > self.backbone.grace_s and not (
-                    site == event.sender and self._lay_in_buffer(event, crash.start_s)
-                ):
+                if min(event.t, until_s(crash)) - max(event.start, crash.start_s) > self.backbone.grace_s:
                     self._findings.violated(Check.TRANSFERS_FIT, f"{_describe(event)}: {site} was down")
-
-    def _lay_in_buffer(self, event: Transfer, crash_s: float) -> bool:
-        """The kernel receives for a frozen mover, which verifies the chunk on waking, whatever has crashed since."""
-        freezes = (f for f in self.backbone.faults if (f.kind, f.site) == ("site_freeze", event.receiver))
-        grace_s = self.backbone.grace_s
-        return event.start < crash_s and any(
-            f.start_s <= crash_s + grace_s and until_s(f) - grace_s <= event.t <= until_s(f) + grace_s for f in freezes
-        )
 
     def _complete(self, event: Complete) -> None:
         self._findings.examined(Check.COMPLETE_IS_WHOLE)

@@ -59,22 +59,13 @@ def _moved(line: Line, offset_s: float) -> Line:
 
 
 def whole_schedules(record: Iterable[Line], settings: Settings) -> Iterator[Line]:
-    """Its `scheduled` lines, mended where it was restarted.
-
-    It then counts the slot's bytes from zero, so what it had received is added. And if its date was changed meanwhile,
-    it takes the slot for another until it hears a controller: such lines are left out, and it counts from zero again.
-    """
+    """All its `scheduled` lines. After a restart it counts the slot's bytes from zero, so what it had is added."""
     received_bytes: Counter[tuple[str, int]] = Counter()
-    forgotten_bytes, astray = received_bytes.copy(), False
+    forgotten_bytes = received_bytes.copy()
     for line in record:
-        slot = settings.slot_at(line["t"])
         if line["event"] == "transfer":
-            received_bytes[line["from"], slot] += line["bytes"]
+            received_bytes[line["from"], settings.slot_at(line["t"])] += line["bytes"]
         elif line["event"] == "holds":
             forgotten_bytes = received_bytes.copy()
-        elif line["event"] == "scheduled" and abs(line["slot"] - slot) > 1:
-            astray = True
         elif line["event"] == "scheduled":
-            if astray:
-                forgotten_bytes, astray = received_bytes.copy(), False
             yield line | {"bytes": line["bytes"] + forgotten_bytes[line["from"], line["slot"]]}
