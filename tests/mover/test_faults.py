@@ -6,6 +6,7 @@ import os
 import random
 import shutil
 import threading
+import time
 from collections import Counter
 from pathlib import Path
 
@@ -265,3 +266,23 @@ async def test_a_hostile_sender_gets_nothing_stored_and_delays_nothing_for_long(
         assert {line["from"] for line in rig.recorded("d", "transfer")} == {"c"}
     finally:
         await runner.cleanup()
+
+
+async def test_a_chunk_that_a_freeze_catches_on_its_way_to_the_disk_is_not_dated_after_it(
+    rig: Rig, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    dataset, sync, loop = await rig.publish_noise("a", CHUNK_BYTES // 2), Parts.sync, asyncio.get_running_loop()
+    freezes_s = [0.6 * rig.cluster.settings.silence_s]
+
+    def frozen(parts: Parts) -> None:
+        if freezes_s:
+            loop.call_soon_threadsafe(time.sleep, freezes_s[0])
+            time.sleep(freezes_s.pop())
+        sync(parts)
+
+    monkeypatch.setattr(Parts, "sync", frozen)
+    began_s = time.time()
+    await rig.order("b", dataset, "a")
+    await lands_intact(rig, "b", dataset)
+    assert rig.recorded("b", "transfer")[0]["start"] > began_s + rig.cluster.settings.silence_s / 2
+    assert "cannot write" not in rig.troubles("b")

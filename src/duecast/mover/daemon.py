@@ -7,19 +7,18 @@ import uuid
 from functools import partial
 from pathlib import Path
 
-import msgspec
 from aiohttp import ClientSession, ClientTimeout, TCPConnector
 
 from duecast.config import Cluster
 from duecast.model.errors import DuecastError, Invalid, ungrouped
 from duecast.model.orders import Orders
+from duecast.mover import saved_orders
 from duecast.mover.control import Control
 from duecast.mover.core.instructions import Free, HangUp, Instruction, Land, LastCall, Scheduled, Send
 from duecast.mover.core.state import MoverCore
 from duecast.mover.dialer import Dialer
 from duecast.mover.inbox import Inbox
 from duecast.mover.keeper import Keeper, Threads, on
-from duecast.mover.protocol import decode, encode
 from duecast.mover.receiver import Receiver
 from duecast.mover.record import open_record
 from duecast.mover.scrubber import scrub
@@ -49,12 +48,6 @@ async def run_mover(cluster: Cluster, site: str, *, record: Path | None = None) 
         finally:
             store.close()
             threads.close()
-
-
-class _SavedOrders(msgspec.Struct):
-    orders: Orders
-    ahead_s: float
-    """How far the leader's clock was ahead of this machine's date."""
 
 
 class Mover:
@@ -155,11 +148,8 @@ class Mover:
 
     async def _restore_orders(self) -> None:
         try:
-            data = await on(self._keeper.threads.chores, self._keeper.store.load_orders)
-            saved = decode(msgspec.msgpack.Decoder(_SavedOrders), data) if data else None
-            if saved:
-                orders = msgspec.structs.replace(saved.orders, clock_s=time.time() + saved.ahead_s)
-                self._core.adopt(orders, time.monotonic(), fresh=False)
+            if data := await on(self._keeper.threads.chores, self._keeper.store.load_orders):
+                self._core.adopt(saved_orders.unpack(data), time.monotonic(), fresh=False)
         except (OSError, Invalid) as error:
             log.warning("cannot read the saved orders, and will wait for new ones: %s", error)
 
@@ -167,9 +157,9 @@ class Mover:
         while await self._unsaved.wait():
             self._unsaved.clear()
             assert self._core.orders is not None
-            saved = _SavedOrders(self._core.orders, self._core.leader_s(time.monotonic()) - time.time())
+            saved = saved_orders.pack(self._core.orders, self._core.leader_s(time.monotonic()))
             try:
-                await on(self._keeper.threads.chores, partial(self._keeper.store.save_orders, encode(saved)))
+                await on(self._keeper.threads.chores, partial(self._keeper.store.save_orders, saved))
             except OSError as error:
                 self._keeper.trouble(f"cannot save the orders: {error.strerror}")
             await asyncio.sleep(self._core.timing.stall_s / 2)

@@ -65,7 +65,8 @@ class Inbox:
             self._work.clear()
             loads, self._loads = list(self._loads.values()), {}
             wanted = [load for load in loads if self._is_wanted(load.arrival)]
-            await on(keeper.threads.write, partial(write_batch, wanted, keeper.store, keeper.record, self._core.site))
+            site, pulse = self._core.site, self._core.intake.pulse
+            await on(keeper.threads.write, partial(write_batch, wanted, keeper.store, keeper.record, site, pulse))
             self._waiting_bytes -= sum(len(piece) for load in loads for piece in load.pieces)
             for load in loads:
                 if load.last:

@@ -8,10 +8,11 @@ from typing import NamedTuple
 from blake3 import blake3
 
 from duecast.model.errors import Invalid
+from duecast.mover.core.pulse import Pulse
 from duecast.mover.core.stock import Claim
 from duecast.mover.manifest import decode_manifest
 from duecast.mover.record import Record
-from duecast.mover.store.interface import Copy, Store
+from duecast.mover.store.interface import Copy, Overtaken, Store
 
 
 @dataclass(eq=False)
@@ -35,7 +36,7 @@ class Load(NamedTuple):
     last: bool
 
 
-def write_batch(loads: list[Load], store: Store, record: Record, site: str) -> None:
+def write_batch(loads: list[Load], store: Store, record: Record, site: str, pulse: Pulse) -> None:
     """Leaves the outcome in each arrival."""
     verified: defaultdict[Copy, list[Arrival]] = defaultdict(list)
     for arrival, pieces, last in loads:
@@ -47,7 +48,7 @@ def write_batch(loads: list[Load], store: Store, record: Record, site: str) -> N
         except OSError as error:
             arrival.error = error
     for copy, arrivals in verified.items():
-        _commit(copy, arrivals, record, site)
+        _commit(copy, arrivals, record, site, pulse)
 
 
 def _take_manifest(arrival: Arrival, pieces: list[memoryview], last: bool, store: Store) -> None:
@@ -69,15 +70,19 @@ def _take_chunk(arrival: Arrival, copy: Copy, data: bytes, last: bool) -> bool:
     return last and not arrival.corrupt
 
 
-def _commit(copy: Copy, arrivals: list[Arrival], record: Record, site: str) -> None:
+def _commit(copy: Copy, arrivals: list[Arrival], record: Record, site: str, pulse: Pulse) -> None:
     dataset, recorded = copy.stored.dataset.id, 0
     try:
         copy.sync()
         # Recorded before they are confirmed: a chunk that a crash leaves held must have its line.
-        for claim in (arrival.claim for arrival in arrivals):
+        for arrival in arrivals:
+            claim, date_s = arrival.claim, time.time()
+            if pulse.paused_since(claim.asked_s, time.monotonic()):
+                arrival.error = Overtaken("the mover was paused, and would date the chunk long after it crossed")
+                continue
             ago_s = time.monotonic() - claim.asked_s  # first, or a pause here would date the ask before it was made
             start = time.time() - ago_s
-            link = {"start": start, "dataset": dataset, "from": claim.neighbour, "to": site}
+            link = {"t": date_s, "start": start, "dataset": dataset, "from": claim.neighbour, "to": site}
             sizes = {"chunk": claim.chunk, "bytes": claim.size_bytes, "resumed_bytes": claim.resumed_bytes}
             record.write("transfer", link | sizes)
             recorded |= 1 << claim.chunk

@@ -16,7 +16,7 @@ def chunks_of(asks: list[Ask]) -> list[int]:
 
 def test_due_bookings_go_first_by_round_and_the_rest_as_listed() -> None:
     story = Story()
-    story.now_s = 5.0  # round 2
+    story.wait(5)  # round 2
     story.order(pull("x", fetch(0, 1), fetch(1, 2, 3), fetch(2, 3, 2), fetch(3, 4, 1), fetch(4, 5)))
     story.offer("x")
     order = []

@@ -1,5 +1,8 @@
+import pytest
+
 from duecast.model.settings import Settings
 from duecast.mover.core.state import MoverCore
+from tests.mover.core.story import CHUNK_BYTES, DATA, Story, fetch, pull
 
 
 def test_a_backlog_of_old_heartbeats_does_not_set_the_clock_back() -> None:
@@ -17,3 +20,18 @@ def test_after_a_freeze_it_reads_the_news_before_it_sends() -> None:
     core.tick(100)
     assert core.serve_bps("b", 100) == 0
     assert core.serve_bps("b", 100.5) == 10**9
+
+
+@pytest.mark.parametrize("ticks_first", [False, True])
+def test_what_lay_in_the_socket_during_a_freeze_is_asked_for_again(ticks_first: bool) -> None:
+    story = Story()
+    story.order(pull("x", fetch(0, 1)))
+    story.offer("x")
+    (ask,) = story.asks("x")
+    assert story.piece("x", ask, 1000)
+    story.now_s += 2
+    if ticks_first:
+        story.core.tick(story.now_s)
+    assert story.piece("x", ask, CHUNK_BYTES - 1000, last=True) is None
+    story.wait(0.125)
+    assert (story.asks("x")[-1].offset, story.core.stocks[DATA.id].held) == (1000, 0)

@@ -1,7 +1,8 @@
 """Decides what to ask of which neighbour.
 
 The life of a chunk:   lacking --ask--> claimed --last piece--> being written --settled--> held, or lacking again.
-A claim that is overdue, refused or cut off goes back to lacking, and keeps the bytes that it got.
+A claim that is overdue, refused or cut off goes back to lacking, and keeps the bytes that it got. So does one that
+this mover slept through: nobody knows when the pieces in its socket came, so it could not say when the chunk crossed.
 """
 
 import itertools
@@ -13,6 +14,7 @@ from duecast.model.settings import Settings
 from duecast.mover.core.inlet import LOSS, Inlet
 from duecast.mover.core.instructions import HangUp, Instruction, Send
 from duecast.mover.core.picker import ANY, Picker
+from duecast.mover.core.pulse import Pulse
 from duecast.mover.core.stock import Claim, Stock, as_chunks
 from duecast.mover.core.timing import Timing
 from duecast.mover.manifest import HASH_BYTES, MAX_MANIFEST_BYTES
@@ -28,6 +30,7 @@ class Intake:
     ) -> None:
         self._settings, self._timing, self._stocks, self._out = settings, Timing(settings), stocks, out
         self.inlets = {name: Inlet(name, settings, self._timing, now_s) for name in neighbours}
+        self.pulse = Pulse(settings.silence_s / 2, now_s)
         self.room_bytes = 0
         """How much more the store can take."""
         self.short_of_room = False
@@ -71,6 +74,9 @@ class Intake:
         inlet.slot_bytes += size_bytes
         inlet.meter.piece(size_bytes, sent_s, now_s)
         if (claim := inlet.claims.get(serial)) is None:
+            return None
+        if self.pulse.paused_since(claim.asked_s, now_s):
+            self._cancel(claim)
             return None
         end = claim.offset + size_bytes
         limit_bytes = MAX_MANIFEST_BYTES if claim.chunk == MANIFEST else claim.size_bytes

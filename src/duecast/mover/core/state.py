@@ -5,7 +5,6 @@ always the mover's own monotonic clock. The leader's clock, on which orders are 
 """
 
 import heapq
-import math
 from collections import deque
 
 from msgspec.structs import replace
@@ -60,8 +59,7 @@ class MoverCore:
         self._changed: set[str] = set()
         self._troubles: dict[str, None] = {}
         self._reports = 0
-        self._started_s = self._ticked_s = now_s
-        self._thawed_s = -math.inf
+        self._started_s = now_s
 
     def drain(self, now_s: float) -> list[Instruction]:
         self.intake.ask(now_s)
@@ -112,17 +110,16 @@ class MoverCore:
 
     def serve_bps(self, neighbour: str, now_s: float) -> int:
         """Nothing just after a freeze, since news of a lower rate may be waiting to be read."""
-        if now_s - self._ticked_s > self.settings.silence_s / 2 or now_s < self._thawed_s + self.timing.tick_s:
+        if self.intake.pulse.paused_since(now_s - self.timing.tick_s, now_s):
             return 0
         rates = self.orders.serves.get(neighbour) if self.orders else None
         return rate_at(rates, self.leader_s(now_s)) if rates else self.nominal_bps[neighbour]
 
     def tick(self, now_s: float) -> None:
         """Call every `timing.tick_s`."""
-        late_s, self._ticked_s = now_s - self._ticked_s - self.timing.tick_s, now_s
+        late_s = now_s - self.intake.pulse.beat_s - self.timing.tick_s
+        self.intake.pulse.beat(now_s)
         self.intake.lagged(late_s)
-        if late_s > self.settings.silence_s / 2:
-            self._thawed_s = now_s
         if late_s > self.timing.strain_s:
             self.strained(now_s)
             for inlet in self.intake.inlets.values():  # a neighbour is not silent just because nobody listened
