@@ -8,7 +8,7 @@ import time
 import pytest
 
 from duecast.client import will_miss
-from duecast.model.api import Submission
+from duecast.model.api import CapacityChange, Submission
 from duecast.model.errors import Unavailable
 from duecast.model.protocol import ANSWER_S
 from duecast.model.settings import Settings
@@ -67,6 +67,15 @@ async def test_a_leader_cut_off_from_the_ledger_answers_nothing_and_is_replaced(
     assert lab.leader() != old.leader
     assert len(list(lab.client.requests())) == 1
     assert not bugs(lab)
+
+
+@needs_namespaces()
+def test_a_cut_is_in_force_when_it_is_answered_though_the_leader_has_just_lost_the_movers(labs: Labs) -> None:
+    lab = labs.start(SQUARE, Settings(slot_s=20, chunk_bytes=50_000), members=1)
+    old = lab.client.status()
+    lab.links.partition([old.leader], lab.names.sites)
+    assert lab.client.declare(CapacityChange("a", "b", 0, failure=True)).applied
+    assert any(line["term"] > old.term for site in "ab" for line in record_of(lab, site, "orders"))
 
 
 @needs_namespaces()

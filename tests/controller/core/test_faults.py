@@ -223,3 +223,32 @@ def test_what_a_restarted_relay_holds_is_used_without_waiting_for_the_next_slot(
     stage.silent = set()
     stage.wait(2)
     assert stage.links(view) == {"r-b"}
+
+
+@pytest.mark.parametrize("fault", ["measured", "declared", "down"])
+def test_a_no_that_rests_on_a_fault_claims_no_proof(fault: str) -> None:
+    stage = Stage("a-b a-c c-b")
+    if fault == "measured":
+        stage.report("b", measured_bps={"c": 0})
+    elif fault == "declared":
+        stage.declare("c-b", 0, failure=True)
+    stage.silent = {"c"} if fault == "down" else set()
+    stage.wait(11)
+    refusal = stage.ask("a", "b", 5000, 120).refusal
+    assert refusal
+    assert (refusal.kind, refusal.proof, bool(refusal.bottleneck)) == ("no_plan_found", None, True)
+    stage.silent = set()
+    stage.declare("c-b", None, failure=True)
+    refusal = stage.ask("a", "b", 5000, 120).refusal
+    assert refusal
+    assert refusal.proof
+
+
+def test_the_answer_to_a_cut_waits_for_one_end_or_until_the_operator_is_warned() -> None:
+    stage, cuts = Stage("a-b b-c"), [CapacityChange(*link, 0, failure=True) for link in (("a", "b"), ("b", "c"))]
+    stage.silent = {"a", "b"}
+    for cut in cuts:
+        stage.core.declare(cut, CALLER, stage.now_s)
+    for wait_s, awaited in (0, [True, True]), (1, [True, False]), (10, [False, False]):
+        stage.wait(wait_s)
+        assert [stage.core.awaits_confirmation(cut, stage.now_s) for cut in cuts] == awaited

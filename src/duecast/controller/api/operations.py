@@ -5,22 +5,26 @@ import uuid
 from bisect import bisect_left
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
+from functools import partial
 from typing import Annotated, Literal
 
 import msgspec
 from msgspec import UNSET, Meta, Struct, UnsetType
 
+from duecast.controller import timing
 from duecast.controller.api import hashing
 from duecast.controller.api.calls import Call, Operation
 from duecast.controller.core import Core
 from duecast.controller.leadership import Leadership
 from duecast.model import api
-from duecast.model.errors import Denied
+from duecast.model.errors import Denied, Unavailable
 from duecast.model.protocol import LINGER_S, EventPage, Verification
 
 Decision = Callable[[Core, Call, float], object]
 Handler = Callable[[Leadership, Call], Awaitable[bytes]]
 Limit = Annotated[int, Meta(ge=1, le=1000)]
+
+_CONFIRM_STEP_S = 0.01
 
 
 class RequestFilter(Struct, frozen=True, forbid_unknown_fields=True):
@@ -79,6 +83,22 @@ def _cancel(core: Core, call: Call, now_s: float) -> api.RequestView:
     if call.token.role != "admin" and view.caller.tenant != call.token.tenant:
         raise Denied(f"{view.id} belongs to the tenant {view.caller.tenant!r}")
     return core.cancel(view.id, call.caller, now_s)
+
+
+async def _declare(leadership: Leadership, call: Call) -> bytes:
+    """A lower rate is answered once it is in force: its orders would die with a leader that failed just now."""
+    declare = _decided_once(lambda core, call, now_s: core.declare(call.given, call.caller, now_s))
+    unconfirmed = partial(
+        leadership.decider.ask, call.token.name, lambda core, now_s: core.awaits_confirmation(call.given, now_s)
+    )
+    try:
+        async with asyncio.timeout(timing.DECISION_S):
+            answer = await declare(leadership, call)
+            while msgspec.json.decode(answer, type=api.CapacityAnswer).applied and await unconfirmed():
+                await asyncio.sleep(_CONFIRM_STEP_S)
+    except TimeoutError:
+        raise Unavailable("no mover has confirmed the change yet; the outcome is unknown") from None
+    return answer
 
 
 async def _status(leadership: Leadership, call: Call) -> bytes:
@@ -165,7 +185,7 @@ OPERATIONS = (
     ),
     Operation(
         "declare", "POST", "/v1/capacity", "admin", "Declare the rate of a link, or of all the links of a site.",
-        _decided_once(lambda core, call, now_s: core.declare(call.given, call.caller, now_s)),
+        _declare,
         api.CapacityAnswer, body=api.CapacityChange,
     ),
     Operation(

@@ -7,6 +7,7 @@ from typing import NamedTuple
 
 import msgspec
 
+from duecast.controller.core.capacity import Capacity
 from duecast.controller.core.terms import Finish
 from duecast.model.api import Claim, Offer, Proof, Refusal
 from duecast.model.dataset import Dataset
@@ -35,8 +36,8 @@ class Ask(NamedTuple):
 
 
 class Answers:
-    def __init__(self, planner: Planner) -> None:
-        self._planner, self._names = planner, planner.backbone.names
+    def __init__(self, planner: Planner, capacity: Capacity) -> None:
+        self._planner, self._capacity, self._names = planner, capacity, planner.backbone.names
         self._offers: OrderedDict[tuple[int, frozenset[int], int], Plan] = OrderedDict()
 
     def answer(self, ask: Ask, *, dry_run: bool) -> float | Refusal:
@@ -94,6 +95,8 @@ class Answers:
             return Refusal("too_soon", f"nothing can be planned, sent and verified by {format_time(deadline_s)}")
         cuts = narrow_cuts(planner, promise, planner.window(promise.end_round), promise.dataset.whole)
         proof = prove(planner, promise, cuts)
+        if proof and any(map(self._capacity.is_impaired, proof.cut.links.tolist())):
+            proof = None  # a fault may end at any moment, and nobody outside could check what movers measured
         if not cuts:
             return Refusal(
                 "no_plan_found", f"no plan was found that reaches every destination by {format_time(deadline_s)}"

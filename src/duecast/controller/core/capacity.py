@@ -127,6 +127,17 @@ class Capacity:
             1
         ]
 
+    def is_impaired(self, link: int) -> bool:
+        """By a fault: it has failed, has been measured lower, or has an end that is down."""
+        backbone, record = self._backbone, self.record(link)
+        now_s = self._planner.now_round * self._planner.settings.round_s
+        failed = (one.rate_bps for one in record.failed if any(one.spans(now_s, now_s + 10**9)))
+        return (
+            record.measured_bps is not None
+            or any(rate_bps is not None and rate_bps < backbone.nominal_bps[link] for rate_bps in failed)
+            or not self._planner.down.isdisjoint((backbone.tails[link], backbone.heads[link]))
+        )
+
     def measure_at(self, site: int, measured_bps: Mapping[str, int] | None, now_s: float) -> list[int]:
         """Take in a mover's measurements, and return the links whose rate changed.
 

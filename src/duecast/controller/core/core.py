@@ -9,7 +9,7 @@ import msgspec
 from duecast.controller.core.answers import Answers, Ask, over_quota
 from duecast.controller.core.capacity import Capacity
 from duecast.controller.core.catalogue import Catalogue
-from duecast.controller.core.declaring import Declaring
+from duecast.controller.core.declaring import Declaring, links_of
 from duecast.controller.core.links import Links
 from duecast.controller.core.order_book import OrderBook
 from duecast.controller.core.records import Outbox, RequestRecord, check_compatible
@@ -56,7 +56,7 @@ class Core:
         self._catalogue = Catalogue(planner, self._sites, self._orders, self._outbox, saved)
         self._requests = Requests(planner, self._sites, self._orders, self._outbox)
         self._replanner = Replanner(planner, self._sites, self._capacity, self._orders, self._requests)
-        self._answers = Answers(planner)
+        self._answers = Answers(planner, self._capacity)
         self._requests.restore(saved)
         self._links.changed(self._capacity.touched, now_s)
         self._outbox.tell(now_s, "leader", f"term {term} takes over {len(planner.promises)} active requests")
@@ -213,6 +213,11 @@ class Core:
         """Whether the site's inventories show the dataset. `publish` takes that on trust, so ask this first."""
         state = self._sites[self._number[site]]
         return dataset in state.landed or dataset in state.loose or dataset in state.removals
+
+    def awaits_confirmation(self, change: api.CapacityChange, now_s: float) -> bool:
+        """Whether the movers may still be sending faster than a change that was applied allows."""
+        self._links.check_confirmations(now_s)
+        return self._links.awaits_confirmation(links_of(self.planner, change))
 
     def dataset(self, name_or_id: str) -> api.DatasetView:
         return self._catalogue.view(self._catalogue.find(name_or_id))

@@ -22,7 +22,7 @@ class Declaring:
 
     def __init__(self, planner: Planner, capacity: Capacity, change: CapacityChange, now_s: float) -> None:
         self._planner, self._capacity, self._change, self._now_s = planner, capacity, change, now_s
-        self.links, self._declaration = _links(planner, change), _declaration(change, now_s)
+        self.links, self._declaration = links_of(planner, change), _declaration(change, now_s)
         self._mends = 0
         if any(
             len(each.planned + each.failed) > MOST_DECLARATIONS for each in self._records(self._declaration).values()
@@ -102,7 +102,7 @@ class Declaring:
         return safe * round_s
 
 
-def _links(planner: Planner, change: CapacityChange) -> list[int]:
+def links_of(planner: Planner, change: CapacityChange) -> list[int]:
     backbone = planner.backbone
     for field, name in ("a", change.a), ("b", change.b):
         if name is not None and name not in backbone.site:

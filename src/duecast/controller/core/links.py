@@ -51,6 +51,12 @@ class Links:
                 detail = f"neither end of link {self._backbone.describe(link)} has confirmed that it is down to {rate}"
                 self._outbox.tell(now_s, "capacity_unconfirmed", detail, link=self._backbone.ends[link])
 
+    def awaits_confirmation(self, links: Iterable[int]) -> bool:
+        """Whether an end that is up has yet to confirm a lower rate, and the operator has not been told so."""
+        ends = {link: {self._backbone.tails[link], self._backbone.heads[link]} for link in links}
+        waits = (self._unconfirmed.get(link) for link, sites in ends.items() if sites - self._planner.down)
+        return any(wait and wait.alarm_s < float("inf") for wait in waits)
+
     def view(self, link: int, now_s: float) -> LinkView:
         fill = self._orders.fill
         used_bytes, idle_bytes = (fill.used_bytes[link], fill.idle_bytes[link]) if fill.used_bytes else (0, 0)
