@@ -74,7 +74,7 @@ def repair(planner: Planner, *, after_fault: bool) -> Generator[None, None, Outc
     """With no new fault, it mostly tries again what failed before, and spends less on that."""
     first_tries, last_tries = Ration(3 if after_fault else 1), Ration(2)
     damaged = sorted(find_damaged(planner), key=lambda promise: promise.dataset.size_bytes)
-    curable = [promise for promise in damaged if not _is_hopeless(planner, promise)]
+    curable = [promise for promise in damaged if not is_hopeless(planner, promise)]
     for means in MEANS:
         for promise in still_promised(planner, curable):
             if is_damaged(planner, promise, means):
@@ -156,7 +156,7 @@ def still_promised(planner: Planner, promises: Iterable[Promise]) -> Iterator[Pr
 
 def _salvage(planner: Planner, promise: Promise) -> Iterator[None]:
     """Keep the destinations that the fault did not touch, and as many of the others as will fit."""
-    doubtful = frozenset() if _is_hopeless(planner, promise) else promise.destinations
+    doubtful = frozenset() if is_hopeless(planner, promise) else promise.destinations
     for tries_left in range(MOST_SALVAGE_TRIES, -1, -1):
         if promise.id not in planner.promises:
             return
@@ -174,7 +174,7 @@ def _salvage(planner: Planner, promise: Promise) -> Iterator[None]:
         planner.keep(draft, with_reserve=True)
 
 
-def _is_hopeless(planner: Planner, promise: Promise) -> bool:
+def is_hopeless(planner: Planner, promise: Promise) -> bool:
     """Its time is over, or some chunk is lost everywhere. Such promises pile up, so they must cost no search."""
     held = reduce(or_, planner.holdings[promise.dataset.id].values(), 0)
     return promise.end_round <= planner.first_round or held != promise.dataset.whole

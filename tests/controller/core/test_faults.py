@@ -2,7 +2,7 @@ from datetime import timedelta
 
 import pytest
 
-from duecast.model.api import CapacityChange
+from duecast.model.api import CapacityChange, RequestView
 from duecast.model.chunks import span
 from duecast.model.errors import Invalid, Unavailable
 from duecast.model.orders import rate_at
@@ -252,3 +252,44 @@ def test_the_answer_to_a_cut_waits_for_one_end_or_until_the_operator_is_warned()
     for wait_s, awaited in (0, [True, True]), (1, [True, False]), (10, [False, False]):
         stage.wait(wait_s)
         assert [stage.core.awaits_confirmation(cut, stage.now_s) for cut in cuts] == awaited
+
+
+def cut_silently(within_s: float) -> tuple[Stage, RequestView]:
+    stage = Stage("a-b")
+    view = stage.promise("a", "b", 100, within_s)
+    stage.report("b", measured_bps={"a": 0})
+    stage.wait(0)
+    return stage, view
+
+
+def test_a_silence_that_heals_soon_raises_no_alarm() -> None:
+    stage, view = cut_silently(400)
+    assert [event.detail for event in stage.told("at_risk")] == ["link a-b fell to 0 bps"]
+    stage.wait(70)
+    assert stage.states(view) == {"b": "at_risk"}
+    stage.report("b", measured_bps={"a": RATE_BPS})
+    stage.wait(20)
+    assert (stage.states(view), stage.told("will_miss")) == ({"b": "on_track"}, [])
+
+
+@pytest.mark.parametrize(("within_s", "warned_after_s"), [(400, 80), (100, 50), (45, 0)])
+def test_a_silence_that_lasts_is_reported_after_two_slots_or_a_slot_before_it_is_too_late(
+    within_s: float, warned_after_s: float
+) -> None:
+    stage, _ = cut_silently(within_s)
+    stage.wait(30)
+    stage.fail_over()
+    stage.wait(60)
+    assert [(event.at_s - START_S, event.detail) for event in stage.told("will_miss")] == [
+        (warned_after_s, "link a-b fell to 0 bps")
+    ]
+
+
+def test_there_is_no_doubt_about_a_lost_copy_or_a_declared_loss() -> None:
+    stage = Stage("a-b a-c a-d")
+    lost, declared = stage.promise("a", "b", 100, 400), stage.promise("a", "c", 100, 400)
+    stage.report("b", measured_bps={"a": 0})
+    stage.verify("a", lost.dataset, 0)
+    assert stage.states(lost) == {"b": "will_miss"}
+    stage.declare("a-c", 0, failure=True)
+    assert stage.states(declared) == {"c": "will_miss"}

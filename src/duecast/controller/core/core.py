@@ -131,6 +131,8 @@ class Core:
             about = {"link": (change.a, change.b)} if change.b else {"site": change.a}
             self._outbox.tell(now_s, "capacity_declared", declaring.describe(), who=caller.name, **about)
             self._links.changed(declaring.links, now_s)
+            if change.failure and any(map(self._capacity.is_impaired, declaring.links)):
+                self._requests.doubt.dismiss()
             self._replanner.note_fault()
         return answer
 
@@ -157,6 +159,8 @@ class Core:
             self._orders.renew(site, at_once=True)
         remeasured = self._capacity.measure_at(site, None if was_down else inventory.measured_bps, now_s)
         self._links.changed(remeasured, now_s)
+        if any(self._capacity.record(link).measured_bps == 0 for link in remeasured):
+            self._requests.doubt.begin(now_s)
         if was_down or change.lost or change.regained or remeasured:
             self._replanner.note_fault()
         return True
@@ -164,8 +168,10 @@ class Core:
     def tick(self, now_s: float) -> None:
         self.planner.advance(now_s)
         if self._sites.find_silent(now_s):
+            self._requests.doubt.begin(now_s)
             self._replanner.note_fault()
         self._links.check_confirmations(now_s)
+        self._requests.end_doubts(now_s)
         self._requests.last_call(now_s)
 
     def work(self, now_s: float) -> bool:
@@ -181,7 +187,7 @@ class Core:
     @property
     def next_last_call_s(self) -> float:
         """For a caller that does not tick all the time."""
-        return self._requests.next_last_call_s
+        return min(self._requests.next_last_call_s, self._requests.doubt.next_end_s)
 
     def drain(self, now_s: float) -> Output:
         for promise in self.planner.changed:

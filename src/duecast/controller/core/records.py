@@ -56,6 +56,8 @@ class RequestRecord(Struct, omit_defaults=True):
     """The destinations that will miss, each with its cause."""
     risk: str | None = None
     """Why the promise is at risk."""
+    doubt_until_s: float | None = None
+    """Until then, destinations without a plan are only at risk."""
     state: RequestState = "active"
     ended_s: float | None = None
 

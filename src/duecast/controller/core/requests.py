@@ -4,6 +4,7 @@ import heapq
 from collections import Counter, defaultdict, deque
 from collections.abc import Iterator, Mapping
 
+from duecast.controller.core.doubt import Doubt
 from duecast.controller.core.order_book import OrderBook
 from duecast.controller.core.records import Outbox, PlanRecord, RequestRecord, plan_from, plan_record, saved_in
 from duecast.controller.core.sites import Sites
@@ -34,6 +35,7 @@ class Requests:
         """The active ones that are at risk or will miss."""
         self.owed_bytes: Counter[str] = Counter()
         """For each tenant, size times the destinations that have not landed."""
+        self.doubt = Doubt(planner)
         self._ended: deque[RequestRecord] = deque()
         self._last_calls: list[tuple[float, str]] = []
 
@@ -85,6 +87,7 @@ class Requests:
     def _activate(self, record: RequestRecord) -> None:
         self.active[record.dataset.id].append(record)
         heapq.heappush(self._last_calls, (record.due_s - self._planner.settings.last_call_s, record.id))
+        self.doubt.watch(record)
         self._note_trouble(record)
         self._orders.pin(record.dataset, self._planner.holdings[record.dataset.id])
         for site in record.waiting:
@@ -155,12 +158,18 @@ class Requests:
             if promise := promises.get(id_):
                 self._review(self.by_id[id_], promise, promise in outcome.at_risk, now_s)
 
+    def end_doubts(self, now_s: float) -> None:
+        for id_ in self.doubt.take_ended(now_s):
+            if (promise := self._planner.promises.get(id_)) and promise.given_up:
+                self._review(self.by_id[id_], promise, at_risk=True, now_s=now_s)
+
     def _review(self, record: RequestRecord, promise: Promise, at_risk: bool, now_s: float) -> None:
-        names, before = self._planner.backbone.names, (dict(record.warned), record.risk)
-        down = sorted(promise.destinations & self._planner.down)
+        names, before = self._planner.backbone.names, (dict(record.warned), record.risk, record.doubt_until_s)
+        down, in_doubt = sorted(promise.destinations & self._planner.down), self.doubt.covers(record, promise, now_s)
         for site in sorted(promise.destinations):
             if site not in promise.plan.served:
-                self._warn(record, site, f"site {names[site]} is down" if site in down else promise.cause, now_s)
+                if not in_doubt:
+                    self._warn(record, site, f"site {names[site]} is down" if site in down else promise.cause, now_s)
             elif (
                 names[site] in record.warned
                 and now_s < record.due_s - self._planner.settings.last_call_s
@@ -168,14 +177,14 @@ class Requests:
             ):
                 del record.warned[names[site]]
                 self._outbox.tell(now_s, "on_track", "it fits again", request=record.id, site=names[site])
-        record.risk = f"site {names[down[0]]} is down" if down else promise.cause if at_risk else None
+        record.risk = f"site {names[down[0]]} is down" if down else promise.cause if at_risk or in_doubt else None
         if record.risk and not before[1]:
             self._outbox.tell(now_s, "at_risk", record.risk, request=record.id)
         elif not record.risk and not record.warned and (before[1] or record.id not in self.troubled):
             self._outbox.tell(
                 now_s, "repaired", f"has a whole plan again, after: {promise.cause or before[1]}", request=record.id
             )
-        if (record.warned, record.risk) != before:
+        if (record.warned, record.risk, record.doubt_until_s) != before:
             self._save(record)
 
     def _warn(self, record: RequestRecord, site: int, cause: str, now_s: float) -> None:
