@@ -48,7 +48,6 @@ async def duecast(bench: Bench) -> float:
     """From the orders until the replica has landed."""
     async with bench.running() as rig:
         dataset = await rig.publish("a", rig.data / "set")
-        await asyncio.to_thread(warm_memory, rig.folder)
         before_s, start_s = bench.cpu_s(), time.monotonic()
         await bench.pull_all({"a": dataset})
         await until(lambda: rig.landed("b", dataset), 300)
@@ -120,6 +119,7 @@ def main(folder: Path, chunk_mb: int = 16) -> None:
     data, target, sums = bench.rig.data, folder / "target", folder / "sums"
     for number in range(FILES):
         write_noise(data / "set" / str(number), SIZE_BYTES // FILES)
+    warm_memory(folder)
     own = asyncio.run(duecast(bench))
     shutil.rmtree(folder / "b")
 

@@ -1,6 +1,7 @@
 """Real movers, as processes on the lab's shaped links, under a scripted controller. See journal/mover-*.md.
 
 python -m bench.movers link [ROUND_TRIP_MS]    payload against plain TCP, busy in both directions
+python -m bench.movers over                    the kernel's count on a wire twice as fast, full both ways
 python -m bench.movers loss [ROUND_TRIP_MS]    how soon and how well a 40% loss is measured, and the recovery
 python -m bench.movers detour                  a path that grows longer must not be taken for a loss
 python -m bench.movers mesh [SITES]            eight full links into every site: CPU, hop time, false alarms
@@ -146,6 +147,18 @@ async def link(bench: Bench) -> None:
         print(f"false alarms: {bench.alarms()}")
 
 
+async def over(bench: Bench) -> None:
+    await bench.shape(2 * RATE_BPS)
+    async with bench.running():
+        await bench.pull_all(await bench.publish(40_000_000, ["a", "b"]))
+        await asyncio.sleep(4)
+        before, start_s = await asyncio.to_thread(bench.network.sent_bytes), time.time()
+        await asyncio.sleep(20)
+        after, end_s = await asyncio.to_thread(bench.network.sent_bytes), time.time()
+        shares = [f"{8 * (after[arc] - before[arc]) / (end_s - start_s) / RATE_BPS:.1%}" for arc in after]
+        print(f"{' and '.join(shares)} of the declared rate; verified {_mbit(bench.verified_bps(start_s, end_s))}")
+
+
 async def loss(bench: Bench) -> None:
     await bench.delay()
     async with bench.running() as rig:
@@ -220,7 +233,7 @@ def main(folder: Path, name: str, number: int = 0) -> None:
     else:
         bench = Bench(folder, "a-b")
         bench.prepare_delay(200 if name == "detour" else number)
-        asyncio.run({"link": link, "loss": loss, "detour": detour}[name](bench))
+        asyncio.run({"link": link, "over": over, "loss": loss, "detour": detour}[name](bench))
 
 
 if __name__ == "__main__":

@@ -55,7 +55,11 @@ class Mover:
         self._cluster, self._keeper, self._core = cluster, keeper, keeper.core
         self._inbox = Inbox(keeper, cluster.space_bytes(self._core.site))
         self._control = Control(self._core, self._inbox, dialer, self._obey, len(cluster.sites))
-        self._receivers = {n: Receiver(n, self._core, self._inbox, dialer, self._act) for n in self._core.nominal_bps}
+        self._server = Server(cluster, keeper, self._status)
+        self._receivers = {
+            name: Receiver(name, self._core, self._inbox, dialer, self._act, self._server.charge)
+            for name in self._core.nominal_bps
+        }
         self._due = asyncio.Event()
         self._unsaved = asyncio.Event()
         keeper.listeners.append(lambda _: self._due.set())
@@ -66,7 +70,7 @@ class Mover:
         await keeper.recover()
         await self._inbox.count_space()
         await self._restore_orders()
-        keeper.spawn(Server(self._cluster, keeper, self._status).run())
+        keeper.spawn(self._server.run())
         for job in self._inbox.run, self._tick, self._count_space, self._sweep, self._recheck, self._save_orders:
             keeper.spawn(job())
         if self._cluster.sites[self._core.site].s3:

@@ -19,7 +19,7 @@ MANIFEST = -1
 """The manifest is asked for like a chunk, under this number."""
 MAX_ASKS = 64
 MAX_WATCHED = 1 << 16
-MAX_PIECE_BYTES = 1 << 20
+MAX_PIECE_BYTES = 4 << 20
 MAX_FRAME_BYTES = 10 << 20
 
 Runs: TypeAlias = Annotated[tuple[tuple[ChunkNumber, ChunkNumber], ...], Meta(max_length=MAX_CHUNKS // 2)]
@@ -111,8 +111,17 @@ TO_RECEIVER: msgspec.msgpack.Decoder[ToReceiver] = msgspec.msgpack.Decoder(ToRec
 _T = TypeVar("_T")
 
 
+def encode_apart(message: ToReceiver) -> tuple[bytes, bytes | memoryview]:
+    """Joined, they are what `encode` gives. A large piece's data is not copied."""
+    if not isinstance(message, Piece) or len(message.data) < 1 << 16:
+        return encode(message), b""
+    # The data comes last. In place of the two bytes of an empty binary goes the start of one with a 32-bit length.
+    empty = encode(msgspec.structs.replace(message, data=memoryview(b"")))
+    return empty[:-2] + b"\xc6" + len(message.data).to_bytes(4), message.data
+
+
 def decode(decoder: msgspec.msgpack.Decoder[_T], frame: object) -> _T:
-    if not isinstance(frame, bytes):
+    if not isinstance(frame, bytes | memoryview):
         raise Invalid("message", "is not a binary frame")
     try:
         return decoder.decode(frame)

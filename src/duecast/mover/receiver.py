@@ -5,14 +5,14 @@ import logging
 import time
 from collections.abc import Callable
 
-from aiohttp import ClientError, ClientWebSocketResponse, WSMsgType
-
 from duecast.model.errors import Invalid
 from duecast.mover import protocol
 from duecast.mover.core.state import MoverCore
 from duecast.mover.dialer import Dialer, cut, first_to_end
 from duecast.mover.inbox import Inbox
+from duecast.mover.link import Link
 from duecast.mover.protocol import Filler, Have, Piece, Pong, Refusal, ToReceiver, ToSender
+from duecast.mover.wire import Wire
 
 log = logging.getLogger(__name__)
 
@@ -21,7 +21,17 @@ IDLE_RETRY_S = 5.0
 
 
 class Receiver:
-    def __init__(self, neighbour: str, core: MoverCore, inbox: Inbox, dialer: Dialer, act: Callable[[], None]) -> None:
+    def __init__(
+        self,
+        neighbour: str,
+        core: MoverCore,
+        inbox: Inbox,
+        dialer: Dialer,
+        act: Callable[[], None],
+        charge: Callable[[str, int], None],
+    ) -> None:
+        """Asks and acknowledgements use the link's other direction. `charge` hears of their size on the wire."""
+        self._charge = charge
         self._neighbour, self._core, self._inbox, self._dialer, self._act = neighbour, core, inbox, dialer, act
         self._unsent: asyncio.Queue[ToSender] = asyncio.Queue(MAX_UNSENT)
         self._hung_up = asyncio.Event()
@@ -38,8 +48,8 @@ class Receiver:
     async def run(self) -> None:
         while True:
             try:
-                socket = await self._dialer.neighbour(self._neighbour, "/v1/link")
-            except (ClientError, OSError) as error:
+                socket = await self._dialer.link(self._neighbour)
+            except OSError as error:
                 log.debug("cannot reach %s: %s", self._neighbour, error)
             else:
                 await self._use(socket)
@@ -53,29 +63,31 @@ class Receiver:
             if self._core.intake.inlets[self._neighbour].needed:
                 return
 
-    async def _use(self, socket: ClientWebSocketResponse) -> None:
+    async def _use(self, socket: Link) -> None:
         self._act()  # nothing that was meant for the last connection may go over this one
         self._unsent, self._hung_up = asyncio.Queue(MAX_UNSENT), asyncio.Event()
         self._core.intake.connected(self._neighbour, time.monotonic())
         self._act()
         try:
             await first_to_end(self._listen(socket), self._speak(socket), self._hung_up.wait())
-        except (ClientError, OSError, Invalid) as error:
+        except ConnectionResetError:
+            log.debug("%s hung up", self._neighbour)
+        except (OSError, Invalid) as error:
             log.warning("the link from %s broke: %s", self._neighbour, error)
         finally:
             self._core.intake.disconnected(self._neighbour)
             await cut(socket)
         self._act()
 
-    async def _speak(self, socket: ClientWebSocketResponse) -> None:
+    async def _speak(self, socket: Link) -> None:
         while True:
-            await socket.send_bytes(protocol.encode(await self._unsent.get()))
+            await socket.send(protocol.encode(await self._unsent.get()))
 
-    async def _listen(self, socket: ClientWebSocketResponse) -> None:
-        async for frame in socket:
-            if frame.type == WSMsgType.ERROR or self._hung_up.is_set():
-                return
-            self._take(protocol.decode(protocol.TO_RECEIVER, frame.data), time.monotonic())
+    async def _listen(self, socket: Link) -> None:
+        wire = Wire(socket.get_extra_info("socket"))
+        while (frame := await socket.receive()) and not self._hung_up.is_set():
+            self._charge(self._neighbour, wire.take_sent_bytes())
+            self._take(protocol.decode(protocol.TO_RECEIVER, frame), time.monotonic())
             self._act()
             await self._inbox.wait_for_room(self._neighbour)
 

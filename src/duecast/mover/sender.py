@@ -17,6 +17,7 @@ from duecast.mover import protocol
 from duecast.mover.core.pacer import Pacer
 from duecast.mover.dialer import first_to_end
 from duecast.mover.keeper import Keeper, on
+from duecast.mover.link import send_frame
 from duecast.mover.protocol import MANIFEST, Ask, Cancel, Filler, Have, Pace, Piece, Ping, Pong, Probe, Refusal, Watch
 from duecast.mover.store.interface import Copy, Damaged
 from duecast.mover.wire import Wire
@@ -31,9 +32,11 @@ PIECE_FIELDS_BYTES = 27
 class Sender:
     """Lives as long as one connection. The pacer outlives it, so that connecting again earns nothing."""
 
-    def __init__(self, neighbour: str, socket: web.WebSocketResponse, keeper: Keeper, pacer: Pacer) -> None:
+    def __init__(
+        self, neighbour: str, request: web.Request, socket: web.WebSocketResponse, keeper: Keeper, pacer: Pacer
+    ) -> None:
         self._neighbour, self._socket, self._keeper, self._pacer = neighbour, socket, keeper, pacer
-        self._core, self._wire = keeper.core, Wire(socket)
+        self._request, self._core, self._wire = request, keeper.core, Wire(socket.get_extra_info("socket"))
         self._told_bps = self._probe_bps = 0
         self._asks: dict[int, tuple[Ask, float]] = {}
         self._watched: dict[str, Chunks | None] = {}  # what the neighbour has been told of each
@@ -53,10 +56,10 @@ class Sender:
             self._changed.set()
 
     async def _send(self, message: protocol.ToReceiver) -> None:
-        frame = protocol.encode(message)
+        head, tail = protocol.encode_apart(message)
         if not isinstance(message, Piece | Filler):  # those are paid for beforehand
-            self._charge(self._wire.size_bytes(len(frame)))
-        await self._socket.send_bytes(frame)
+            self._charge(self._wire.size_bytes(len(head)))
+        await send_frame(self._request, head, tail)
 
     def _charge(self, wire_bytes: int) -> None:
         self._pacer.charge(wire_bytes * self._core.settings.payload_share, time.monotonic())
@@ -134,7 +137,8 @@ class Sender:
         size_bytes, threads = copy.stored.dataset.bytes_in(1 << ask.chunk), self._keeper.threads
         try:
             pool = threads.bucket if copy.in_bucket else threads.read
-            return await self._stream(ask, asked_s, copy.read(ask.chunk), size_bytes, pool)
+            blocks = copy.read(ask.chunk, self._piece_bytes(self._bytes_per_s(time.monotonic())))
+            return await self._stream(ask, asked_s, blocks, size_bytes, pool)
         except Damaged as damage:
             log.info("not serving chunk %d of %s: %s", ask.chunk, copy.stored.dataset.folder, damage)
             await asyncio.shield(self._keeper.spawn(self._keeper.discard(copy, 1 << ask.chunk)))
@@ -171,6 +175,9 @@ class Sender:
         rate_bps = min(self._told_bps, self._core.serve_bps(self._neighbour, now_s))
         return rate_bps * self._core.settings.payload_share / 8
 
+    def _piece_bytes(self, bytes_per_s: float) -> int:
+        return max(1, min(int(bytes_per_s * self._core.timing.piece_s), protocol.MAX_PIECE_BYTES))
+
     async def _pay(self, wanted_bytes: int, asked_s: float) -> int:
         """Returns how much may be sent now: one piece, or nothing if the rate has held it up for a while."""
         core = self._core
@@ -179,7 +186,7 @@ class Sender:
                 self._charge(self._wire.take_resent_bytes())
                 now_s = time.monotonic()
                 bytes_per_s = self._bytes_per_s(now_s)
-                largest_bytes = max(1, min(int(bytes_per_s * core.timing.piece_s), protocol.MAX_PIECE_BYTES))
+                largest_bytes = self._piece_bytes(bytes_per_s)
                 size_bytes = math.ceil(wanted_bytes / math.ceil(wanted_bytes / largest_bytes))
                 size_bytes = min(wanted_bytes, size_bytes + self._wire.spare_bytes(size_bytes + PIECE_FIELDS_BYTES))
                 slot_start_s = now_s - core.leader_s(now_s) % core.settings.slot_s

@@ -14,6 +14,7 @@ from aiohttp.typedefs import Handler
 from duecast.config import Cluster, split_address
 from duecast.model.api import Publication
 from duecast.model.errors import Conflict, Invalid, NotFound
+from duecast.mover import link
 from duecast.mover.core.pacer import Pacer
 from duecast.mover.dialer import cut
 from duecast.mover.keeper import Keeper
@@ -22,6 +23,7 @@ from duecast.mover.sender import Sender
 from duecast.mover.tunnel import splice
 from duecast.mover.wire import Wire
 from duecast.net import tls
+from duecast.net.sockets import serve
 
 log = logging.getLogger(__name__)
 
@@ -66,7 +68,7 @@ class Server:
 
     async def run(self) -> None:
         app = web.Application(middlewares=[_errors], client_max_size=1 << 16)
-        app.router.add_get("/v1/link", self._link)
+        app.router.add_get(link.PATH, self._link)
         app.router.add_get("/v1/tunnel/{controller}", self._tunnel)
         app.router.add_post("/v1/publish", self._publish)
         app.router.add_post("/v1/verify/{dataset}", self._verify)
@@ -76,14 +78,18 @@ class Server:
         runner = web.AppRunner(app, access_log=None, shutdown_timeout=0.05)
         await runner.setup()
         try:
-            await web.TCPSite(runner, *self._own_address(site), ssl_context=context).start()
-            await asyncio.Future()
+            assert runner.server
+            await serve(self._own_address(site), context, runner.server)
         except OSError as error:
             raise Invalid(
                 "address", f"cannot listen on {self._cluster.sites[site].address}: {error.strerror}"
             ) from None
         finally:
             await runner.cleanup()
+
+    def charge(self, neighbour: str, wire_bytes: int) -> None:
+        """For what else has gone to this neighbour, over the same link as its chunks."""
+        self._pacers[neighbour].charge(wire_bytes * self._cluster.settings.payload_share, time.monotonic())
 
     def _own_address(self, site: str) -> tuple[str | None, int]:
         """Every interface, unless everyone reaches this site at the same loopback address."""
@@ -111,7 +117,7 @@ class Server:
         await socket.prepare(request)
         if older := self._senders.get(neighbour):
             older.end()
-        sender = self._senders[neighbour] = Sender(neighbour, socket, self._keeper, self._pacers[neighbour])
+        sender = self._senders[neighbour] = Sender(neighbour, request, socket, self._keeper, self._pacers[neighbour])
         try:
             await sender.run()
         except (Invalid, ConnectionError) as error:
@@ -138,9 +144,8 @@ class Server:
             await socket.prepare(request)
             async with asyncio.timeout(silence_s):
                 streams = await asyncio.open_connection(*split_address(controller.address))
-            wire, pacer, share = Wire(socket), self._pacers[neighbour], self._cluster.settings.payload_share
-            # Orders can be large, and they cross the same link as the chunks.
-            await splice(socket, *streams, lambda size: pacer.charge(wire.size_bytes(size) * share, time.monotonic()))
+            wire = Wire(socket.get_extra_info("socket"))
+            await splice(socket, *streams, lambda size_bytes: self.charge(neighbour, wire.size_bytes(size_bytes)))
         except OSError:
             await cut(socket)
         finally:

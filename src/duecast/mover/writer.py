@@ -14,6 +14,9 @@ from duecast.mover.manifest import decode_manifest
 from duecast.mover.record import Record
 from duecast.mover.store.interface import Copy, Overtaken, Store
 
+JOIN_BYTES = 1 << 18
+"""Smaller pieces are cheaper to join than to write one by one."""
+
 
 @dataclass(eq=False)
 class Arrival:
@@ -43,7 +46,7 @@ def write_batch(loads: list[Load], store: Store, record: Record, site: str, puls
         try:
             if arrival.copy is None:
                 _take_manifest(arrival, pieces, last, store)
-            elif not arrival.error and _take_chunk(arrival, arrival.copy, b"".join(pieces), last):
+            elif not arrival.error and _take_chunk(arrival, arrival.copy, pieces, last):
                 verified[arrival.copy].append(arrival)
         except OSError as error:
             arrival.error = error
@@ -60,11 +63,13 @@ def _take_manifest(arrival: Arrival, pieces: list[memoryview], last: bool, store
             arrival.corrupt = True
 
 
-def _take_chunk(arrival: Arrival, copy: Copy, data: bytes, last: bool) -> bool:
+def _take_chunk(arrival: Arrival, copy: Copy, pieces: list[memoryview], last: bool) -> bool:
     """Returns whether the chunk is now whole and right."""
-    arrival.hasher.update(data)
+    blocks = pieces if len(pieces[0]) >= JOIN_BYTES else [memoryview(b"".join(pieces))]
+    for data in blocks:
+        arrival.hasher.update(data)
     arrival.corrupt = last and arrival.hasher.digest() != copy.manifest.hash_of(arrival.claim.chunk)
-    if not arrival.corrupt:
+    for data in () if arrival.corrupt else blocks:
         copy.write(arrival.claim.chunk, arrival.written_bytes, data)
         arrival.written_bytes += len(data)
     return last and not arrival.corrupt

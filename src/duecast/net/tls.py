@@ -59,6 +59,7 @@ def abort(transport: asyncio.WriteTransport) -> None:
 def _context(protocol: int, folder: Path, own: tuple[Part, str] | None) -> ssl.SSLContext:
     context = ssl.SSLContext(protocol)
     context.minimum_version = ssl.TLSVersion.TLSv1_2
+    context.options |= ssl.OP_NO_RENEGOTIATION
     try:
         context.load_verify_locations(authority_path(folder))
         if own:

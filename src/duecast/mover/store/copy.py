@@ -88,11 +88,12 @@ class DiskCopy:
         tree = self._home.tree
         return tree.location if tree else self._home.url or str(self.replica)
 
-    def read(self, chunk: int) -> Iterator[bytes]:
+    def read(self, chunk: int, block_bytes: int = BLOCK_BYTES) -> Iterator[bytes]:
         tree = self._home.tree
-        return checked_blocks(chunk, self, partial(self._read_block, chunk), tree.block_bytes if tree else BLOCK_BYTES)
+        block_bytes = max(block_bytes, tree.block_bytes if tree else BLOCK_BYTES)
+        return checked_blocks(chunk, self, partial(self._read_block, chunk), block_bytes)
 
-    def write(self, chunk: int, offset: int, data: bytes) -> None:
+    def write(self, chunk: int, offset: int, data: bytes | memoryview) -> None:
         with self._lock:
             self.check_in_use()
             if self.stored.held >> chunk & 1:

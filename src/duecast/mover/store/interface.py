@@ -45,10 +45,10 @@ class Copy(Protocol):
     def location(self) -> str:
         """Where its tree is, or will be."""
 
-    def read(self, chunk: int) -> Iterator[bytes]:
-        """Yields blocks. Raises Damaged in place of the last one unless the whole chunk matches its hash."""
+    def read(self, chunk: int, block_bytes: int = BLOCK_BYTES) -> Iterator[bytes]:
+        """Yields blocks of at least this size. Raises Damaged in place of the last unless the whole chunk is right."""
 
-    def write(self, chunk: int, offset: int, data: bytes) -> None: ...
+    def write(self, chunk: int, offset: int, data: bytes | memoryview) -> None: ...
 
     def sync(self) -> None:
         """Makes what was written durable."""

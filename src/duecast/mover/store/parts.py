@@ -28,7 +28,7 @@ class Parts:
         ranges = slices(self.starts, offset, size_bytes)
         return b"".join(read_exactly(self.path(part), start, length) for part, start, length in ranges)
 
-    def write(self, offset: int, data: bytes) -> None:
+    def write(self, offset: int, data: bytes | memoryview) -> None:
         view = memoryview(data)
         for part, start, length in slices(self.starts, offset, len(data)):
             self._unsynced.add(part)

@@ -1,0 +1,134 @@
+"""Makes and accepts the connections that a `TlsTransport` carries."""
+
+import asyncio
+import errno
+import logging
+import socket
+import ssl
+from collections.abc import Callable, Sequence
+from contextlib import ExitStack
+from typing import Any
+from weakref import WeakSet
+
+from duecast.net.transport import AnyProtocol, TlsTransport
+
+log = logging.getLogger(__name__)
+
+HANDSHAKE_S = 30.0
+MAX_HANDSHAKES = 256
+"""One more drops the oldest, so that callers who say nothing cannot keep the others out."""
+ACCEPT_AGAIN_S = 0.1
+
+
+async def connect(address: tuple[str, int], context: ssl.SSLContext, name: str, protocol: AnyProtocol) -> None:
+    """Tries each address of the host in turn. The other end must show a certificate for `name`."""
+    failure = OSError(f"{address[0]} has no address")
+    for family, _, _, _, target in await _resolve(*address):
+        try:
+            with socket.socket(family) as raw:
+                raw.setblocking(False)
+                await asyncio.get_running_loop().sock_connect(raw, target)
+                await _secure(raw, context, name, lambda: protocol)
+                return
+        except OSError as error:
+            failure = error
+    raise failure
+
+
+async def serve(address: tuple[str | None, int], context: ssl.SSLContext, greet: Callable[[], AnyProtocol]) -> None:
+    """Listens, on every interface if there is no host, until it is cancelled. Then it ends every connection."""
+    handshakes: dict[asyncio.Task[None], None] = {}  # the oldest first
+    transports: WeakSet[TlsTransport] = WeakSet()
+
+    async def admit(raw: socket.socket) -> None:
+        try:
+            async with asyncio.timeout(HANDSHAKE_S):
+                transports.add(await _secure(raw, context, None, greet))
+        except OSError as error:
+            log.debug("a caller did not get through the handshake: %s", error)
+
+    async def accept(listener: socket.socket) -> None:
+        loop = asyncio.get_running_loop()
+        while True:
+            await _ready(listener, loop.add_reader, loop.remove_reader)
+            try:
+                raw, _ = listener.accept()
+            except OSError as error:  # the caller has left, or descriptors have run out
+                log.debug("cannot accept a caller: %s", error)
+                await asyncio.sleep(ACCEPT_AGAIN_S)
+                continue
+            if len(handshakes) >= MAX_HANDSHAKES:
+                next(iter(handshakes)).cancel()
+            handshakes[task := tasks.create_task(admit(raw))] = None
+            task.add_done_callback(handshakes.pop)
+            task.add_done_callback(lambda _, raw=raw: raw.close())  # type: ignore[misc]  # it may never have run
+
+    with ExitStack() as stack:
+        listeners = [stack.enter_context(listener) for listener in _listen(await _resolve(*address))]
+        try:
+            async with asyncio.TaskGroup() as tasks:
+                for listener in listeners:
+                    tasks.create_task(accept(listener))
+        finally:
+            for transport in list(transports):
+                transport.abort()
+
+
+def _listen(addresses: Sequence[tuple[Any, ...]]) -> list[socket.socket]:
+    listeners: list[socket.socket] = []
+    for family, _, _, _, own in dict.fromkeys(addresses):
+        try:
+            listeners.append(socket.create_server(own, family=family, backlog=MAX_HANDSHAKES))
+            listeners[-1].setblocking(False)
+        except OSError as error:  # a machine may lack IPv6, but not every address
+            if error.errno not in (errno.EAFNOSUPPORT, errno.EADDRNOTAVAIL) or family != socket.AF_INET6:
+                for listener in listeners:
+                    listener.close()
+                raise
+    if not listeners:
+        raise OSError(errno.EADDRNOTAVAIL, "this machine has no such address")
+    return listeners
+
+
+async def _resolve(host: str | None, port: int) -> Sequence[tuple[Any, ...]]:
+    """A name takes a thread to look up. A number does not."""
+    try:
+        return socket.getaddrinfo(host, port, type=socket.SOCK_STREAM, flags=socket.AI_PASSIVE | socket.AI_NUMERICHOST)
+    except socket.gaierror:
+        return await asyncio.get_running_loop().getaddrinfo(host, port, type=socket.SOCK_STREAM)
+
+
+async def _secure(
+    raw: socket.socket, context: ssl.SSLContext, name: str | None, greet: Callable[[], AnyProtocol]
+) -> TlsTransport:
+    """Shakes hands, as the client if it is given the server's name. Takes the descriptor out of `raw`."""
+    loop = asyncio.get_running_loop()
+    raw.setblocking(False)
+    raw.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+    with ExitStack() as unless_done:
+        secured = unless_done.enter_context(
+            context.wrap_socket(raw, server_side=name is None, server_hostname=name, do_handshake_on_connect=False)
+        )
+        secured.getpeername()  # raises if the caller has left already, in which case it has not been wrapped
+        while True:
+            try:
+                secured.do_handshake()
+            except ssl.SSLWantReadError:
+                await _ready(secured, loop.add_reader, loop.remove_reader)
+            except ssl.SSLWantWriteError:
+                await _ready(secured, loop.add_writer, loop.remove_writer)
+            else:
+                transport = TlsTransport(secured, greet())
+                unless_done.pop_all()
+                return transport
+
+
+async def _ready(
+    watched: socket.socket, watch: Callable[[int, Callable[[], None]], None], unwatch: Callable[[int], bool]
+) -> None:
+    ready = asyncio.Event()
+    watch(watched.fileno(), ready.set)
+    try:
+        await ready.wait()
+    finally:
+        unwatch(watched.fileno())
