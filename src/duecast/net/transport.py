@@ -104,7 +104,7 @@ class TlsTransport(asyncio.Transport):
     def writelines(self, list_of_data: Iterable[Data]) -> None:
         if self._closing:
             return
-        for view in filter(None, map(memoryview, list_of_data)):
+        for view in (memoryview(data) for data in list_of_data if data):
             self._unsent.append(view if view.readonly else memoryview(bytes(view)))
             self._unsent_bytes += len(view)
         if not self._blocked:
