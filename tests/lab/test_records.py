@@ -2,7 +2,7 @@ from pathlib import Path
 
 import pytest
 
-from duecast.lab.records import Line, append_line, read_record, whole_schedules
+from duecast.lab.records import Line, append_line, clock_line, read_record, whole_schedules
 from duecast.model.settings import Settings
 
 
@@ -54,3 +54,9 @@ def test_a_line_goes_by_the_surer_of_the_readings_around_it(tmp_path: Path) -> N
         append_line(record, {"event": "clock", "t": t, "offset_s": offset_s, "error_s": error_s})
         append_line(record, {"event": "orders", "t": t + 0.5})
     assert [line["t"] for line in read_record(record)] == [10.25, 11.25, 11.75]
+
+
+def test_a_pause_between_reading_the_two_clocks_does_not_shift_the_offset() -> None:
+    instants_s = iter([1000.0] + [1000.004] * 8)
+    line = clock_line(lambda: next(instants_s), lambda: next(instants_s) + 2, error_s=0.001)
+    assert line["offset_s"] == pytest.approx(2, abs=1e-6)

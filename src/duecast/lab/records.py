@@ -6,7 +6,7 @@ was measured at that date, to within `error_s`, and also says something about th
 
 import math
 from collections import Counter
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
 from pathlib import Path
 from typing import Any, TypeAlias
@@ -18,6 +18,13 @@ from duecast.model.settings import Settings
 Line: TypeAlias = dict[str, Any]
 
 _JUMP_S = 5.0
+
+
+def clock_line(now: Callable[[], float], date: Callable[[], float], error_s: float) -> Line:
+    """A busy machine may pause between reading one clock and the other, so the closest of a few readings counts."""
+    readings = [(now(), date(), now()) for _ in range(3)]
+    before_s, date_s, after_s = min(readings, key=lambda reading: abs(reading[2] - reading[0]))
+    return {"event": "clock", "t": date_s, "offset_s": date_s - (before_s + after_s) / 2, "error_s": error_s}
 
 
 def read_record(path: Path) -> Iterator[Line]:

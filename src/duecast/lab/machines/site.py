@@ -12,7 +12,7 @@ from duecast.lab.machines.beacon import ASK_EVERY_S, Listener, Phase
 from duecast.lab.machines.kit import Kit, Piece
 from duecast.lab.machines.shaping import Shaper
 from duecast.lab.machines.users import Receiver, Sender, Step, read_steps
-from duecast.lab.records import append_line
+from duecast.lab.records import append_line, clock_line
 from duecast.lab.replay.stage import Stage
 
 _NOTE_CLOCK_S = 1.0
@@ -79,9 +79,7 @@ class _Site:
 
     async def _note_clock(self) -> None:
         while True:
-            now_s, date_s = self._listener.now_s(), time.time()
-            line = {"event": "clock", "t": date_s, "offset_s": date_s - now_s, "error_s": self._listener.error_s()}
-            append_line(self._piece.record, line)
+            append_line(self._piece.record, clock_line(self._listener.now_s, time.time, self._listener.error_s()))
             await asyncio.sleep(_NOTE_CLOCK_S)
 
     async def _count_each_slot(self) -> None:
