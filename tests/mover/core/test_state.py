@@ -165,3 +165,17 @@ def test_a_replica_that_cannot_be_checked_is_tried_again_and_ends_in_a_last_call
     assert len(story.take(Land)) == 2
     assert [call.request for call in story.take(LastCall)] == ["r1"]
     assert not story.inventory(full=True).holdings[DATA.id].checked_for
+
+
+@pytest.mark.parametrize("asked_for_again", [False, True])
+def test_a_removal_waits_for_the_check_of_a_replica_and_no_longer(asked_for_again: bool) -> None:
+    story = Story(LANDED)
+    story.order(promised_s=99)
+    assert story.take(Land) == [Land(DATA.id)]
+    story.core.adopt(replace(story.orders(duty=False), removals=(DATA.id,)), 0.0)
+    assert not story.take(Free)
+    if asked_for_again:
+        story.order(promised_s=99)
+    story.core.landing_ended(DATA.id, story.now_s)
+    assert story.take(Free) == [Free(DATA.id)] * (not asked_for_again)
+    assert story.inventory().holdings[DATA.id].landed == asked_for_again

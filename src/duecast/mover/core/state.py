@@ -56,6 +56,7 @@ class MoverCore:
         self._promises: list[tuple[float, str, str]] = []  # a heap of (promised_s, request, dataset)
         self._landing: dict[str, frozenset[str]] = {}  # and those of them that were known when its landing began
         self._land_again_s: dict[str, float] = {}
+        self._removals: set[str] = set()  # one that finds a landing under way waits for its end
         self._changed: set[str] = set()
         self._troubles: dict[str, None] = {}
         self._reports = 0
@@ -161,7 +162,9 @@ class MoverCore:
     def landing_ended(self, dataset: str, now_s: float, *, sure: bool = True) -> None:
         """Call `holds` first. Unless that says that it has landed, and the store is `sure`, it is tried again later."""
         requests, stock = self._landing.pop(dataset), self.stocks[dataset]
-        if sure and stock.landed:
+        if dataset in self._removals and stock.stored and stock.stored.kept:
+            self._free(dataset)
+        elif sure and stock.landed:
             stock.landed_s, stock.checked_for = stock.landed_s or self.leader_s(now_s), requests
             self._changed.add(dataset)
             self._land_if_whole(dataset)  # for a request that came meanwhile
@@ -204,19 +207,22 @@ class MoverCore:
 
     def _tidy(self, orders: Orders) -> None:
         duties = {duty.dataset.id: duty.dataset for duty in orders.duties}
-        removals = set(orders.removals) - self._promised.keys()
+        self._removals = removals = set(orders.removals) - self._promised.keys() if self._fresh else set()
         for dataset, stock in list(self.stocks.items()):
             stock.checked_for = stock.checked_for.intersection(self._promised.get(dataset, ()))
             unwanted = dataset in removals if stock.stored and stock.stored.kept else dataset not in duties
             if unwanted and self._fresh and dataset not in self._landing:
-                del self.stocks[dataset]
-                self._changed.add(dataset)
-                self._out.append(Free(dataset))
+                self._free(dataset)
         self.intake.cancel_needless()
         for dataset, description in duties.items():
             if dataset not in self.stocks:
                 self.stocks[dataset] = Stock(description)
             self._land_if_whole(dataset)
+
+    def _free(self, dataset: str) -> None:
+        del self.stocks[dataset]
+        self._changed.add(dataset)
+        self._out.append(Free(dataset))
 
     def _land_if_whole(self, dataset: str) -> None:
         if dataset not in self._promised or dataset in self._landing or dataset in self._land_again_s:
