@@ -33,15 +33,36 @@ def test_a_cut_reaches_both_ends_before_any_repair_and_newcomers_wait_for_the_re
     ]
 
 
-def test_a_newcomer_gets_a_no_rather_than_wait_for_a_long_repair() -> None:
+@pytest.mark.parametrize("fault", ["cut", "lost chunks"])
+def test_in_a_long_repair_a_newcomer_gets_the_rounds_that_no_damaged_promise_can_use(fault: str) -> None:
     stage = Stage("a-b a-c c-b")
-    stage.promise("a", "b", 100, 120)
-    stage.core.declare(CapacityChange("a", "b", 0, failure=True), CALLER, stage.now_s)
+    damaged = stage.promise("a", "b", 700, 120)
+    if fault == "cut":
+        stage.core.declare(CapacityChange("a", "b", 0, failure=True), CALLER, stage.now_s)
+    else:
+        stage.verify("b", damaged.dataset, span(0, 600))
+        stage.wait(0)
+        stage.held["b"].clear()
+        stage.report("b")
     stage.core.work(stage.now_s)
     stage.now_s += 5
-    refusal = stage.ask("a", "c", 1, 120).refusal
-    assert refusal
-    assert "being repaired" in refusal.reason
+    rival, lax, asap = stage.ask("a", "c", 1, 120), stage.ask("a", "c", 700, 300), stage.ask("a", "c", 9, asap=True)
+    assert rival.refusal
+    assert "being repaired" in rival.refusal.reason
+    assert min(view.hops[0].start for view in (lax, asap)) >= as_datetime(START_S + 110)
+    stage.wait(0)
+    assert [stage.view(view).state for view in (damaged, lax, asap)] == ["active"] * 3
+    assert not stage.told("will_miss")
+
+
+def test_faults_that_damage_nothing_cost_a_newcomer_nothing_however_long_they_go_on() -> None:
+    stage = Stage("a-b b-c")
+    stage.promise("a", "b", 100, 400)
+    stage.core.declare(CapacityChange("b", "c", 0, failure=True), CALLER, stage.now_s)
+    stage.core.work(stage.now_s)
+    stage.now_s += 5
+    assert not stage.core.settled
+    stage.promise("a", "b", 100, 60)
 
 
 def test_the_reserve_saves_a_promise_and_it_is_called_at_risk_until_the_link_is_mended() -> None:

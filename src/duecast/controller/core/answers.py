@@ -25,6 +25,7 @@ ASAP_PRECISION, OFFER_PRECISION = 0.02, 0.1
 """An earliest finish is found to within this share of the wait. Every no pays for its offer, so that is rougher."""
 OFFER_ROUNDS = 1
 """An offer's plan starts this much later than it could, which gives the user time to take it."""
+REPAIRING = "promises are being repaired after a fault, and they come first; ask again"
 
 
 class Ask(NamedTuple):
@@ -40,17 +41,22 @@ class Answers:
         self._planner, self._capacity, self._names = planner, capacity, planner.backbone.names
         self._offers: OrderedDict[tuple[int, frozenset[int], int], Plan] = OrderedDict()
 
-    def answer(self, ask: Ask, *, dry_run: bool) -> float | Refusal:
-        """The promised finish, or a refusal."""
+    def answer(self, ask: Ask, *, dry_run: bool, claimed_round: int = 0) -> float | Refusal:
+        """The promised finish, or a refusal. A repair that is under way has the rounds before `claimed_round`."""
         planner, finish = self._planner, Finish(self._planner, ask.dataset, ask.destinations)
         end_round = self._horizon if ask.deadline_s is None else min(self._horizon, finish.end_round(ask.deadline_s))
         promise = Promise(ask.id, ask.dataset, ask.destinations, end_round)
         refusal = self._obstacle(promise)
         if refusal is None:
-            if ask.deadline_s is None and (
-                soonest := earliest(planner, replace(promise, end_round=0), self._horizon, ASAP_PRECISION)
-            ):
-                promise.end_round = self._remember(soonest).end_round
+            delay, planned = max(0, claimed_round - planner.first_round), None
+            if ask.deadline_s is None:
+                planned = earliest(planner, replace(promise, end_round=0), self._horizon, ASAP_PRECISION, delay)
+            elif delay and claimed_round < end_round:
+                planned = most_destinations(planner, promise, delay=delay)
+            if planned and planned.destinations == promise.destinations:
+                promise.end_round = self._remember(planned).end_round
+            elif delay:
+                return Refusal("no_plan_found", REPAIRING)
             verdict = admit(planner, promise, self._offers.get(_offer_key(promise)), dry_run=dry_run)
             if verdict.objection:
                 return Refusal("policy", f"policy: {verdict.objection}")

@@ -6,7 +6,7 @@ from typing import NamedTuple
 
 import msgspec
 
-from duecast.controller.core.answers import Answers, Ask, over_quota
+from duecast.controller.core.answers import REPAIRING, Answers, Ask, over_quota
 from duecast.controller.core.capacity import Capacity
 from duecast.controller.core.catalogue import Catalogue
 from duecast.controller.core.declaring import Declaring, links_of
@@ -29,7 +29,7 @@ from duecast.model.units import as_datetime, format_size, format_time
 from duecast.planner.planner import Planner
 
 LONG_REPAIR_S = 4.0
-"""A newcomer cannot wait for a repair that has already taken this long. It still gets its answer, and that is no."""
+"""A newcomer cannot wait for a repair that has taken this long. It gets the rounds that the repair cannot use."""
 QUOTE = "quote"
 """Stands for the id of a dataset that is only a size."""
 
@@ -105,14 +105,12 @@ class Core:
         return api.Quote(None, answer) if isinstance(answer, api.Refusal) else api.Quote(as_datetime(answer))
 
     def _answer(self, ask: Ask, caller: api.Caller, now_s: float, *, dry_run: bool) -> float | api.Refusal:
-        if not self.settled:
-            reason = "promises are being repaired after a fault, and they come first; ask again"
-            if now_s - self._replanner.repairing_since_s < LONG_REPAIR_S:
-                raise Unavailable(reason)
-            return api.Refusal("no_plan_found", reason)
+        if not self.settled and now_s - self._replanner.repairing_since_s < LONG_REPAIR_S:
+            raise Unavailable(REPAIRING)
         self.planner.advance(now_s)
+        claimed_round = 0 if self.settled else self._replanner.claimed_round(now_s)
         refusal = over_quota(ask, caller.tenant, self.planner.settings.policy, self._requests.owed_bytes)
-        return refusal or self._answers.answer(ask, dry_run=dry_run)
+        return refusal or self._answers.answer(ask, dry_run=dry_run, claimed_round=claimed_round)
 
     def cancel(self, request_id: str, caller: api.Caller, now_s: float) -> api.RequestView:
         record = self._record(request_id)
@@ -162,7 +160,7 @@ class Core:
         if any(self._capacity.record(link).measured_bps == 0 for link in remeasured):
             self._requests.doubt.begin(now_s)
         if was_down or change.lost or change.regained or remeasured:
-            self._replanner.note_fault()
+            self._replanner.note_fault(change.holdings if change.lost else ())
         return True
 
     def tick(self, now_s: float) -> None:

@@ -1,7 +1,7 @@
 """The replan: at the start of every slot, and at once after a fault. It runs in small steps, between the answers."""
 
 import math
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 
 from duecast.controller.core.capacity import Capacity
 from duecast.controller.core.order_book import OrderBook
@@ -11,7 +11,7 @@ from duecast.planner.checker import totals_problem
 from duecast.planner.filling import fill
 from duecast.planner.improving import improve
 from duecast.planner.planner import Planner
-from duecast.planner.repair import release, repair, still_promised
+from duecast.planner.repair import find_damaged, is_hopeless, release, repair, still_promised
 
 
 class Replanner:
@@ -31,6 +31,8 @@ class Replanner:
         self._faults = self._faults_repaired = 0
         self._now_s = 0.0
         self.repairing_since_s = math.inf
+        self._depleted: set[str] = set()
+        self._claimed_round: int | None = None
         self.note_fault()  # the last leader may have died in the middle of a repair
 
     @property
@@ -38,9 +40,21 @@ class Replanner:
         """Damaged promises have first claim, so newcomers should wait."""
         return self._faults_repaired < self._faults
 
-    def note_fault(self) -> None:
-        """Also for a recovery, which may save destinations that were given up."""
+    def note_fault(self, depleted: Iterable[str] = ()) -> None:
+        """Also for a recovery, which may save destinations that were given up. Some datasets may have lost chunks."""
         self._faults += 1
+        self._depleted.update(depleted)
+        self._claimed_round = None
+
+    def claimed_round(self, now_s: float) -> int:
+        """While it is repairing: the first round that is too late for every damaged promise."""
+        if self._claimed_round is None:
+            self._capacity.refresh(now_s)
+            planner = self._planner
+            depleted = (each for each in planner.promises.values() if each.dataset.id in self._depleted)
+            curable = (each for each in (*find_damaged(planner), *depleted) if not is_hopeless(planner, each))
+            self._claimed_round = max((each.end_round for each in curable), default=0)
+        return self._claimed_round
 
     def step(self, now_s: float) -> bool:
         """Returns whether there was anything to do."""
@@ -66,7 +80,7 @@ class Replanner:
         self._requests.review((yield from repair(planner, after_fault=faults > self._faults_repaired)), self._now_s)
         self._faults_repaired = faults
         if not self.repairing:
-            self.repairing_since_s = math.inf
+            self.repairing_since_s, self._depleted = math.inf, set()
         if problem := totals_problem(planner.timetable, planner.promises.values()):
             raise AssertionError(problem)
         yield
