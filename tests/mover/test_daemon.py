@@ -101,6 +101,21 @@ async def test_a_site_that_cannot_reach_the_controllers_goes_through_a_neighbour
     assert (await rig.call("b", "/v1/status"))[1]["through"] == "a"
 
 
+async def test_orders_that_take_a_detour_come_out_of_the_rate_of_its_link(idle_rig: Rig) -> None:
+    rig, ballast = idle_rig, tuple(f"{number:064}" for number in range(1000))
+    await rig.start("a")
+    await rig.start("b", cluster=rig.cluster_seeing(leader=free_port()))
+    dataset = await rig.publish_noise("a", 15 * CHUNK_BYTES)
+    start_s, orders = time.time(), 0
+    while not rig.landed("b", dataset):
+        await rig.order("b", dataset, "a", rate_bps=8_000_000, removals=ballast * (orders < 20))
+        orders += not rig.recorded("b", "complete")
+        await asyncio.sleep(0.1)
+    # The first two may have found the link idle, and the last may have come after the last chunk.
+    carried_bytes = dataset.size_bytes + (min(orders, 20) - 3) * 64 * len(ballast)
+    assert carried_bytes <= 950_000 * (rig.recorded("b", "complete")[0]["t"] - start_s)
+
+
 async def test_nobody_gets_in_where_they_do_not_belong(rig: Rig) -> None:
     publication = {"site": "a", "path": str(rig.data)}
     for path in "/v1/link", "/v1/tunnel/leader":
