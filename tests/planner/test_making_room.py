@@ -95,3 +95,14 @@ def test_a_timed_tree_is_in_order_and_a_single_path_is_the_cheapest(farthest_fir
             step, link = divmod(via[site], 12)
             assert graph.head[link] == site
             assert via[graph.tail[link]] // 12 < step
+
+
+def test_a_search_that_has_used_up_its_allowance_fails_and_changes_nothing(monkeypatch: pytest.MonkeyPatch) -> None:
+    planner = planner_on("ab bc cd da be")
+    assert ask(planner, "either way round", Copy(0, [2], 800, 20))
+    with monkeypatch.context() as patch:
+        patch.setattr(making_room, "MOST_WORK", 1)
+        patch.setattr(making_room, "negotiate", lambda *_, **__: False)
+        assert not ask(planner, "in a hurry", Copy(0, [4], 940, 20))
+    assert_sound(planner)
+    assert ask(planner, "at leisure", Copy(0, [4], 940, 20))

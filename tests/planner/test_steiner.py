@@ -45,11 +45,11 @@ def check_forest(graph: Graph, holders: Bools, wanted: Bools, max_depth: int, tr
     assert all(wanted[site] for site in set(graph.head[tree]) - set(graph.tail[tree]))
 
 
-@pytest.mark.parametrize("most_sites", [8, 60])
-def test_finds_a_valid_forest_exactly_when_one_exists(most_sites: int) -> None:
+@pytest.mark.parametrize(("most_sites", "polish"), [(8, True), (60, True), (60, False)])
+def test_finds_a_valid_forest_exactly_when_one_exists(most_sites: int, polish: bool) -> None:
     for seed in range(5000):
         graph, weight, holders, wanted, max_depth = random_case(seed, most_sites)
-        tree = steiner_tree(graph, weight, holders, wanted, max_depth)
+        tree = steiner_tree(graph, weight, holders, wanted, max_depth, polish)
         if reachable(graph, weight, holders, max_depth)[wanted].all():
             check_forest(graph, holders, wanted, max_depth, tree)
             assert np.isfinite(weight[tree]).all()

@@ -10,10 +10,27 @@ from duecast.planner.making_room import book_making_room
 from duecast.planner.planner import Planner
 from duecast.planner.plans import NO_BOOKINGS, NO_PLAN, Plan, Promise
 from duecast.planner.policies import objection
-from duecast.planner.routing import QUICK, ROUGH, THOROUGH
+from duecast.planner.routing import QUICK, ROUGH, THOROUGH, Effort
 
 MOST_TRIES = 6
 """Searches for fewer destinations."""
+
+
+class Care(NamedTuple):
+    """How hard to look for the earliest finish, or for the most destinations."""
+
+    effort: Effort
+    precision: float
+    """A share of the wait."""
+    work: int
+    """For bettering the first plan that fits."""
+    delay: int
+    """The plan leaves this many rounds alone, so it can be taken that late."""
+
+
+ASAP = Care(THOROUGH, precision=0.02, work=1_000_000, delay=0)
+OFFER = Care(ROUGH, precision=0.1, work=100_000, delay=1)
+"""Every no pays for its offer, so that is rougher."""
 
 
 class Verdict(NamedTuple):
@@ -60,41 +77,40 @@ def _search(planner: Planner, promise: Promise, *, dry_run: bool) -> bool:
     return found
 
 
-def earliest(planner: Planner, promise: Promise, last_round: int, precision: float, delay: int = 0) -> Promise | None:
-    """The promise with a plan that ends as early as can be found, between its own end and `last_round`. Books nothing.
-
-    `precision` is a share of the wait. The plan leaves the next `delay` rounds alone, so it can be taken that late.
-    """
-    first = planner.first_round + delay
+def earliest(planner: Planner, promise: Promise, last_round: int, care: Care) -> Promise | None:
+    """The promise with a plan that ends as early as can be found, between its own end and `last_round`. Books nothing."""
+    first = planner.first_round + care.delay
     too_early = max(first, promise.end_round - 1, _cut_bound(planner, promise, last_round) - 1)
-    stride, found = max(4, int(precision * (too_early - first))), None
+    stride, found = max(4, int(care.precision * (too_early - first))), None
     while found is None:
         if too_early >= last_round:
             return None
         end_round = min(last_round, too_early + stride)
-        found = _planned(planner, replace(promise, end_round=end_round), delay)[0]
+        found = _planned(planner, replace(promise, end_round=end_round), care)[0]
         if found is None:
             too_early, stride = end_round, stride * 2
-    while found.end_round - too_early > max(1, precision * (found.end_round - first)):
-        middle = (too_early + found.end_round) // 2
-        if sooner := _planned(planner, replace(promise, end_round=middle), delay)[0]:
-            found = sooner
-        else:
-            too_early = middle
+    with planner.at_most(care.work):
+        while found.end_round - too_early > max(1, care.precision * (found.end_round - first)):
+            middle = (too_early + found.end_round) // 2
+            if sooner := _planned(planner, replace(promise, end_round=middle), care)[0]:
+                found = sooner
+            else:
+                too_early = middle
     return found
 
 
-def most_destinations(planner: Planner, promise: Promise, *, delay: int = 0) -> Promise | None:
+def most_destinations(planner: Planner, promise: Promise, care: Care) -> Promise | None:
     """The promise with a plan for as many of its destinations as can be found. Books nothing."""
     cuts = narrow_cuts(planner, promise, planner.window(promise.end_round), promise.dataset.whole)
     destinations = promise.destinations.difference(*(cut.inside for cut in cuts if cut.nearest))
-    for _ in range(MOST_TRIES):
-        if not destinations:
-            break
-        found, stranded = _planned(planner, replace(promise, destinations=destinations), delay)
-        if found:
-            return found
-        destinations = fewer(destinations, stranded)
+    with planner.at_most(2 * care.work):
+        for _ in range(MOST_TRIES):
+            if not destinations:
+                break
+            found, stranded = _planned(planner, replace(promise, destinations=destinations), care)
+            if found:
+                return found
+            destinations = fewer(destinations, stranded)
     return None
 
 
@@ -103,9 +119,9 @@ def fewer(destinations: frozenset[int], stranded: frozenset[int]) -> frozenset[i
     return destinations - stranded if stranded and destinations - stranded else frozenset(sorted(destinations)[1::2])
 
 
-def _planned(planner: Planner, promise: Promise, delay: int) -> tuple[Promise | None, frozenset[int]]:
+def _planned(planner: Planner, promise: Promise, care: Care) -> tuple[Promise | None, frozenset[int]]:
     """A copy of the promise with a plan. Or None, and the destinations that were in the way."""
-    promise.plan, router = NO_PLAN, planner.router(promise, ROUGH if delay else THOROUGH, delay=delay)
+    promise.plan, router = NO_PLAN, planner.router(promise, care.effort, delay=care.delay)
     with planner.draft():
         planner.set_plan(promise, Plan(NO_BOOKINGS, promise.destinations))
         return replace(promise) if planner.book(promise, promise.dataset.whole, router) else None, router.stranded

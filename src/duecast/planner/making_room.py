@@ -12,12 +12,17 @@ from duecast.planner.routing import THOROUGH, Router
 MOST_MOVED = 12
 """Promises, for one newcomer. It bounds the time that an answer takes."""
 BATCH = 4
-MOST_TREES = 600
-"""Searched for one newcomer, after which nothing more is lifted or put back."""
+MOST_WORK = 700_000
+"""For one newcomer: 900 trees on 40 sites, and 36 on 1,000."""
 
 
 def book_making_room(planner: Planner, promise: Promise, chunks: Chunks, *, with_reserve: bool = False) -> bool:
     """Book these chunks by the mildest means that works. Call it within a draft, and drop that if it fails."""
+    with planner.at_most(MOST_WORK):
+        return _book(planner, promise, chunks, with_reserve=with_reserve)
+
+
+def _book(planner: Planner, promise: Promise, chunks: Chunks, *, with_reserve: bool) -> bool:
     if planner.book(promise, chunks, router := planner.router(promise, THOROUGH, with_reserve=with_reserve)):
         return True
     cuts = narrow_cuts(planner, promise, planner.window(promise.end_round, with_reserve=with_reserve), chunks)
@@ -34,16 +39,13 @@ def _lift_others(
 ) -> bool:
     """Lift out what stopped the router until the chunks fit, and then put it back."""
     lifted: dict[Promise, Chunks] = {}
-    trees = 0
 
     def book(whose: Promise, which: Chunks) -> bool:
-        nonlocal router, trees
+        nonlocal router
         router = planner.router(whose, THOROUGH._replace(attempts=2), with_reserve=with_reserve)
-        booked = trees < MOST_TREES and planner.book(whose, which, router)
-        trees += router.trees
-        return booked
+        return planner.book(whose, which, router)
 
-    while len(lifted) < MOST_MOVED and trees < MOST_TREES:
+    while len(lifted) < MOST_MOVED and planner.allowance.lasts:
         links = cuts[0].links.tolist() if cuts else router.in_the_way
         movable = _most_movable(planner, promise, set(links), cuts[0].inside if cuts else frozenset(), lifted)
         if not movable:

@@ -21,7 +21,7 @@ from duecast.planner.checker import capacity_problem, delivery_problem
 from duecast.planner.kernel import Bools, Floats, Ints
 from duecast.planner.plans import NO_PLAN, Plan, Promise, in_order
 from duecast.planner.prices import Prices
-from duecast.planner.rations import Ration
+from duecast.planner.rations import Allowance, Ration
 from duecast.planner.routing import Demand, Effort, Router
 from duecast.planner.sifting import Sifted, sift
 from duecast.planner.timetable import UNLIMITED, Timetable, Window
@@ -58,6 +58,7 @@ class Planner:
         """Long searches that end in a no. Under overload they are not worth their time."""
         self.recent_searches = Ration(most=3, comes_back_s=3)
         """All long searches for newcomers, so that a burst of them cannot keep answers waiting."""
+        self.allowance = Allowance()
         self._now_s = now_s
         self.rejected_plans = 0
         """By the checker. Anything but zero is a fault in the search."""
@@ -96,6 +97,15 @@ class Planner:
                     self._drafts[-1].before.setdefault(promise, plan)
                 else:
                     self.changed[promise] = None
+
+    @contextmanager
+    def at_most(self, work: int) -> Iterator[None]:
+        """Searches within fail once they have done this much. So a no takes no longer on a large backbone."""
+        outer, self.allowance = self.allowance, Allowance(work)
+        try:
+            yield
+        finally:
+            self.allowance = outer
 
     def keep(self, draft: Draft, *, with_reserve: bool = False) -> bool:
         for promise, before in draft.before.items():
@@ -166,7 +176,13 @@ class Planner:
         """A hopeful search also uses sites that are down, from the time at which they might be back."""
         window = self.window(promise.end_round, with_reserve=with_reserve, delay=delay)
         return Router(
-            self.backbone, self.timetable, window, self.tolls(promise, hopeful=hopeful), self.prices.steepness, effort
+            self.backbone,
+            self.timetable,
+            window,
+            self.tolls(promise, hopeful=hopeful),
+            self.prices.steepness,
+            effort,
+            self.allowance,
         )
 
     def tolls(self, promise: Promise, *, hopeful: bool) -> Floats:

@@ -25,3 +25,17 @@ class Ration:
     def spend(self, *, failed: bool) -> None:
         """A search that succeeds is usually much shorter."""
         self.spent += 1 if failed else 0.1
+
+
+@dataclass
+class Allowance:
+    """The work that some searches may do between them. A tree costs as much as the backbone has links."""
+
+    left: float = float("inf")
+
+    @property
+    def lasts(self) -> bool:
+        return self.left > 0
+
+    def spend(self, work: int) -> None:
+        self.left -= work

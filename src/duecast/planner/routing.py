@@ -15,6 +15,7 @@ from duecast.planner.backbone import Backbone
 from duecast.planner.flows import short_site
 from duecast.planner.kernel import Bools, Floats, Ints, kernel
 from duecast.planner.plans import Holdings, as_flags
+from duecast.planner.rations import Allowance
 from duecast.planner.steiner import hops_from, steiner_tree
 from duecast.planner.stripes import book_late, carry, numbered, parents_in, room_on
 from duecast.planner.timetable import Timetable, Window, free_bytes
@@ -28,15 +29,18 @@ class Effort(NamedTuple):
     """A stripe takes at most one part in this many of what its tree can carry, so that prices follow ..."""
     stripes: int
     """... but need not be smaller than one part in this many of its group. This doubles with each attempt."""
+    polish: bool = True
+    """Without it a tree is found three times as fast, and is a little dearer."""
 
 
 QUICK = Effort(attempts=1, trees=16, bite=3, stripes=12)
-ROUGH = Effort(attempts=1, trees=40, bite=1.5, stripes=4)
+ROUGH = Effort(attempts=1, trees=40, bite=1.5, stripes=4, polish=False)
 THOROUGH = Effort(attempts=4, trees=100, bite=2, stripes=6)
 
 CLOSE = 0.6
 """The share of the chunks that a second attempt must have placed to be worth another."""
 TOLL = 3.0
+POLISHING = 3
 PATIENCE = 4
 """Trees in a row that may carry next to nothing before an attempt gives up."""
 DEPTH_SHARE = 4
@@ -57,11 +61,18 @@ class Router:
     """One search. What it finds is in the timetable while it runs, and is taken out again before it returns."""
 
     def __init__(
-        self, backbone: Backbone, timetable: Timetable, window: Window, tolls: Floats, steepness: float, effort: Effort
+        self,
+        backbone: Backbone,
+        timetable: Timetable,
+        window: Window,
+        tolls: Floats,
+        steepness: float,
+        effort: Effort,
+        allowance: Allowance,
     ) -> None:
         """`tolls` multiplies each link's price. Infinity closes the link."""
         self._backbone, self._timetable, self._window, self._tolls = backbone, timetable, window, tolls
-        self._steepness, self._effort = steepness, effort
+        self._steepness, self._effort, self._allowance = steepness, effort, allowance
         self.trees = self.placed = 0
         """The trees that it has searched for, and the chunks that its last attempt placed."""
         self.in_the_way: list[int] = []
@@ -87,7 +98,7 @@ class Router:
                 for bookings in self._found:
                     self._timetable.add(bookings, -demand.chunk_bytes)
             far_off = self.placed < (CLOSE * demand.chunks.bit_count() if attempt else 1)
-            if far_off or self.trees > 2 * self._effort.trees:
+            if far_off or not self._allowance.lasts or self.trees > 2 * self._effort.trees:
                 break
             self._tolls[self.in_the_way] *= TOLL
         return None
@@ -135,12 +146,13 @@ class Router:
         prices = _prices(self._free, self._tolls, detours, self._steepness)
         hops = hops_from(graph, prices, holders)
         least = int(hops[wanted].max())
-        if least > rounds:
+        if least > rounds or not self._allowance.lasts:
             self.in_the_way, self.stranded = [], _members(wanted & (hops > rounds))
             return np.empty(0, np.int64)
         self.trees += 1
+        self._allowance.spend(len(prices) * (POLISHING if self._effort.polish else 1))
         depth = least if shallow else min(rounds, max(least + 1, int(rounds // DEPTH_SHARE)))
-        return steiner_tree(graph, prices, holders, wanted, depth)
+        return steiner_tree(graph, prices, holders, wanted, depth, self._effort.polish)
 
     def _book(self, tree: Ints, bookings: Ints) -> None:
         self._found.append(bookings)

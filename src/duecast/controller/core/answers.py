@@ -13,7 +13,7 @@ from duecast.model.api import Claim, Offer, Proof, Refusal
 from duecast.model.dataset import Dataset
 from duecast.model.settings import Policy
 from duecast.model.units import as_datetime, format_size, format_time
-from duecast.planner.admission import admit, earliest, most_destinations
+from duecast.planner.admission import ASAP, OFFER, admit, earliest, most_destinations
 from duecast.planner.cuts import Cut, CutProof, narrow_cuts, prove
 from duecast.planner.planner import Planner
 from duecast.planner.plans import NO_PLAN, Plan, Promise
@@ -21,10 +21,6 @@ from duecast.planner.policies import objection
 
 MOST_OFFERS = 256
 """Remembered with their plans, since a search need not find the same plan twice."""
-ASAP_PRECISION, OFFER_PRECISION = 0.02, 0.1
-"""An earliest finish is found to within this share of the wait. Every no pays for its offer, so that is rougher."""
-OFFER_ROUNDS = 1
-"""An offer's plan starts this much later than it could, which gives the user time to take it."""
 REPAIRING = "promises are being repaired after a fault, and they come first; ask again"
 
 
@@ -50,9 +46,9 @@ class Answers:
         if refusal is None:
             delay, planned = max(0, claimed_round - planner.first_round), None
             if ask.deadline_s is None:
-                planned = earliest(planner, replace(promise, end_round=0), self._horizon, ASAP_PRECISION, delay)
+                planned = earliest(planner, replace(promise, end_round=0), self._horizon, ASAP._replace(delay=delay))
             elif delay and claimed_round < end_round:
-                planned = most_destinations(planner, promise, delay=delay)
+                planned = most_destinations(planner, promise, ASAP._replace(delay=delay))
             if planned and planned.destinations == promise.destinations:
                 promise.end_round = self._remember(planned).end_round
             elif delay:
@@ -138,10 +134,8 @@ class Answers:
 
     def _offer(self, promise: Promise, finish: Finish) -> Offer | None:
         planner, unable = self._planner, self._unable(promise)
-        later = None if unable else earliest(planner, promise, self._horizon, OFFER_PRECISION, delay=OFFER_ROUNDS)
-        fewer = most_destinations(
-            planner, replace(promise, destinations=promise.destinations - unable), delay=OFFER_ROUNDS
-        )
+        later = None if unable else earliest(planner, promise, self._horizon, OFFER)
+        fewer = most_destinations(planner, replace(promise, destinations=promise.destinations - unable), OFFER)
         later, fewer = (each if each and self._allowed(each) else None for each in (later, fewer))
         if not (later or fewer):
             return None

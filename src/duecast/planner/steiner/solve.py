@@ -13,11 +13,14 @@ CLOSE_ENOUGH = 1.01
 
 
 @kernel
-def steiner_tree(graph: Graph, weight: Floats, holders: Bools, wanted: Bools, max_depth: int) -> Ints:
+def steiner_tree(
+    graph: Graph, weight: Floats, holders: Bools, wanted: Bools, max_depth: int, polish: bool = True
+) -> Ints:
     """The links of a cheap forest that leads from any holders to all wanted sites, parents before children.
 
     No link enters a holder, and no site is more than `max_depth` hops from one. Weights are positive; an infinite
     one bars the link. The answer is empty only if there is no such forest, or if every wanted site is a holder.
+    Without `polish` it is the first start, as it comes.
     """
     sites, hops, best = len(holders), hops_from(graph, weight, holders), np.empty(0, np.int64)
     task = Task(graph, weight, hops, wanted, _nearest_first(hops, wanted), min(max_depth, sites))
@@ -29,11 +32,12 @@ def steiner_tree(graph: Graph, weight: Floats, holders: Bools, wanted: Bools, ma
     for start in range(3):
         forest = plant(earliest_paid(graph, turn, holders) if start == 0 else np.full(sites, -1))
         complete(task, forest, labels, start != 1)
-        improve(task, forest, labels)
+        if polish:
+            improve(task, forest, labels)
         count, cost = survey(task, forest)
         if start == 0 or cost < best_cost:
             best, best_cost = forest.parent[forest.order[:count]], cost
-        if best_cost <= floor * CLOSE_ENOUGH:
+        if not polish or best_cost <= floor * CLOSE_ENOUGH:
             break
     return best
 
