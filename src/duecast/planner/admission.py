@@ -78,7 +78,7 @@ def _search(planner: Planner, promise: Promise, *, dry_run: bool) -> bool:
 
 
 def earliest(planner: Planner, promise: Promise, last_round: int, care: Care) -> Promise | None:
-    """The promise with a plan that ends as early as can be found, between its own end and `last_round`. Books nothing."""
+    """The promise with a plan that ends as early as can be found, from its own end to `last_round`. Books nothing."""
     first = planner.first_round + care.delay
     too_early = max(first, promise.end_round - 1, _cut_bound(planner, promise, last_round) - 1)
     stride, found = max(4, int(care.precision * (too_early - first))), None
