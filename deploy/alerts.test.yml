@@ -139,3 +139,15 @@ tests:
           - exp_labels: {severity: ticket, webhook: pager}
             exp_annotations:
               summary: The webhook pager does not take its events.
+
+  - interval: 1m
+    input_series:
+      - {series: 'duecast_mover_up{site="ams", mover="ams-2"}', values: '1x4 0x20'}
+    alert_rule_test:
+      - {alertname: DuecastMoverAway, eval_time: 14m}
+      - alertname: DuecastMoverAway
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {severity: ticket, site: ams, mover: ams-2}
+            exp_annotations:
+              summary: ams is working without its mover ams-2.

@@ -45,6 +45,13 @@ groups:
         annotations:
           summary: The mover of {{ $labels.site }} does not report.
 
+      - alert: DuecastMoverAway
+        expr: max by (site, mover) (duecast_mover_up) == 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.site }} is working without its mover {{ $labels.mover }}."
+
       - alert: DuecastLinkRateUnconfirmed
         expr: max by (source, target) (duecast_link_confirmed) == 0
         for: 1m

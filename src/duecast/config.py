@@ -16,6 +16,8 @@ from duecast.model.topology import NAME_PATTERN, Link, Site, Topology, Upload
 from duecast.model.units import parse_duration_s, parse_rate_bps, parse_size_bytes
 
 Role = Literal["viewer", "submitter", "admin"]
+MAX_MOVERS = 64
+"""At one site."""
 
 
 class _Entry(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
@@ -75,6 +77,13 @@ class S3Entry(_Entry, frozen=True):
     objects_per_s: Annotated[int, msgspec.Meta(ge=1)] = 100
 
 
+class MoverEntry(_Entry, frozen=True):
+    name: str
+    address: str
+    link_hosts: dict[str, str] = {}
+    """Where each of these neighbours reaches it, if not at the host of its address."""
+
+
 class SiteEntry(_Entry, frozen=True):
     name: str
     address: str
@@ -93,6 +102,8 @@ class SiteEntry(_Entry, frozen=True):
     lon: float = 0.0
     groups: tuple[str, ...] = ()
     s3: S3Entry | None = None
+    movers: tuple[MoverEntry, ...] = ()
+    """Besides the first, which has the site's name and address. All must see the same store and roots."""
 
 
 class LinkEntry(_Entry, frozen=True):
@@ -143,7 +154,17 @@ class Cluster:
         self.sites = {site.name: site for site in file.sites}
         self.controllers = {controller.name: controller for controller in file.controllers}
         self._hosts = {(k.a, k.b): k.a_host for k in file.links} | {(k.b, k.a): k.b_host for k in file.links}
+        self._hosts |= {(m.name, n): host for s in file.sites for m in s.movers for n, host in m.link_hosts.items()}
+        self.mover_addresses = {s.name: s.address for s in file.sites}
+        self.mover_addresses |= {mover.name: mover.address for site in file.sites for mover in site.movers}
         _check_deployment(file)
+        _check_movers(file)
+
+    def movers(self, site: str) -> list[str]:
+        return [site, *(mover.name for mover in self.sites[site].movers)]
+
+    def site_of(self, mover: str) -> str:
+        return mover if mover in self.sites else next(site for site in self.sites if mover in self.movers(site))
 
     def resolve(self, path: str) -> Path:
         return self.path.parent / path
@@ -163,9 +184,9 @@ class Cluster:
     def scrub_s(self, site: str) -> float:
         return _scrub_s(self.sites[site], "scrub")
 
-    def address_over_link(self, site: str, seen_from: str) -> tuple[str, int]:
-        host, port = split_address(self.sites[site].address)
-        return self._hosts[site, seen_from] or host, port
+    def address_over_link(self, mover: str, seen_from: str) -> tuple[str, int]:
+        host, port = split_address(self.mover_addresses[mover])
+        return self._hosts.get((mover, seen_from)) or host, port
 
 
 def load_cluster(path: Path) -> Cluster:
@@ -245,6 +266,22 @@ def _topology(file: ClusterFile) -> Topology:
         tuple(site(index, entry) for index, entry in enumerate(file.sites)),
         tuple(Link(k.a, k.b, parse_rate_bps(k.rate, f"links[{index}].rate")) for index, k in enumerate(file.links)),
     )
+
+
+def _check_movers(file: ClusterFile) -> None:
+    names = {site.name for site in file.sites}
+    for index, site in enumerate(file.sites):
+        if len(site.movers) >= MAX_MOVERS:
+            raise Invalid(f"sites[{index}].movers", f"a site has at most {MAX_MOVERS}")
+        for number, mover in enumerate(site.movers):
+            field = f"sites[{index}].movers[{number}]"
+            split_address(mover.address, f"{field}.address")
+            if mover.name in names or not re.fullmatch(NAME_PATTERN, mover.name):
+                raise Invalid(f"{field}.name", f"{mover.name!r} is a site's or another mover's, or is not a plain name")
+            names.add(mover.name)
+            neighbours = {end for k in file.links if site.name in (k.a, k.b) for end in (k.a, k.b)} - {site.name}
+            if strangers := mover.link_hosts.keys() - neighbours:
+                raise Invalid(f"{field}.link_hosts", f"{site.name} has no link to {min(strangers)!r}")
 
 
 def _check_deployment(file: ClusterFile) -> None:

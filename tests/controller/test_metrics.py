@@ -5,6 +5,7 @@ from pathlib import Path
 
 from duecast.controller.metrics import Metrics, Snapshot
 from duecast.model.api import LinkView, SiteView, Status
+from duecast.model.orders import MoverState
 from duecast.model.units import as_datetime
 from tests.programs import needs
 
@@ -17,7 +18,8 @@ def promtool(*arguments: str | Path, given: bytes = b"") -> None:
 
 
 def scrape() -> bytes:
-    sites = SiteView("a", False, 0, 0, (), True, 5, 0.1), SiteView("b", False, 0, 0, (), False, None, None)
+    movers = MoverState("a", "leads", 7), MoverState("a.2", "away")
+    sites = SiteView("a", False, 0, 0, (), True, 5, 0.1, movers), SiteView("b", False, 0, 0, (), False, None, None)
     status = Status(as_datetime(0), 1, 300, 0.15, 1, 0, 0, sites, (LinkView("a", "b", 10, 6, False, True, 0.5),))
     metrics = Metrics()
     metrics.answered("submit", 200, 0.1)

@@ -40,9 +40,12 @@ def controller(name: str, cluster_file: Path | None, log_level: str) -> None:
 @click.option("--record", type=click.Path(path_type=Path), help="Append what it does to this file, for an audit.")
 @_log_level_option
 def mover(name: str, cluster_file: Path | None, record: Path | None, log_level: str) -> None:
-    """Run a site's mover, which fetches, stores and serves chunks."""
+    """Run a site's mover, which fetches, stores and serves chunks.
+
+    NAME is the site's, or that of one of its further movers.
+    """
     cluster = find_cluster(cluster_file)
-    _check_name(name, cluster.sites, "sites")
+    _check_name(name, cluster.mover_addresses, "sites")
     from duecast.mover.daemon import run_mover
 
     _serve(run_mover(cluster, name, record=record), log_level)

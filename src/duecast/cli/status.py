@@ -51,6 +51,7 @@ def describe(now: Status, troubled: Sequence[RequestView], *, all_sites: bool, a
                     (f"; down: {words.some(down)}" * bool(down), "red"),
                 ),
             ),
+            *_movers_fact(now),
             (
                 "links",
                 Text.assemble(
@@ -66,6 +67,7 @@ def describe(now: Status, troubled: Sequence[RequestView], *, all_sites: bool, a
         parts += ["", request_table(troubled, now.now), Text("`duecast explain ID` gives the cause.", "dim")]
     if all_sites:
         parts += ["", _sites(now)]
+        parts += ["", _movers(now)] if any(site.movers for site in now.sites) else []
     if links := now.links if all_links else slow[: 2 * MOST_ROWS]:
         parts += ["", _links(links)]
     return parts
@@ -78,6 +80,22 @@ def _headline(now: Status) -> Text:
     if now.at_risk:
         return Text(f"{now.at_risk} at risk, of {active}. None is lost yet.", "bold yellow")
     return Text(f"Every promise is safe: {active}.", "bold green")
+
+
+def _movers_fact(now: Status) -> list[tuple[str, Text]]:
+    movers = [mover for site in now.sites for mover in site.movers]
+    away = [mover.name for mover in movers if mover.state == "away"]
+    working = f"{len(movers) - len(away)} of {len(movers)} at work, at the sites that have several"
+    return [("movers", Text.assemble(working, (f"; away: {words.some(away)}" * bool(away), "yellow")))] * bool(movers)
+
+
+def _movers(now: Status) -> RenderableType:
+    table = words.table("site", "mover", "state", ">received")
+    for site in now.sites:
+        for mover in site.movers:
+            state = Text(mover.state, "yellow" if mover.state == "away" else "green")
+            table.add_row(site.name, mover.name, state, format_size(mover.received_bytes))
+    return table
 
 
 def _sites(now: Status) -> RenderableType:

@@ -9,7 +9,7 @@ from typing import get_args
 
 import psutil
 from prometheus_client import CollectorRegistry, Counter, Gauge, Histogram, ProcessCollector, generate_latest
-from prometheus_client.core import GaugeMetricFamily, Metric
+from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
 from duecast.model.api import Status
@@ -123,6 +123,16 @@ class Snapshot(Collector):
             ("site_clock_offset_seconds", "How far the site's date is from the cluster's.", "clock_offset_s"),
         ):
             yield _gauges(name, meaning, ["site"], [((site.name,), getattr(site, field)) for site in status.sites])
+        movers = [((site.name, mover.name), mover) for site in status.sites for mover in site.movers]
+        for name, meaning, values in (
+            ("mover_up", "1 while it is in its site's crew.", [(key, m.state != "away") for key, m in movers]),
+            ("mover_leads", "1 while it leads its site's crew.", [(key, m.state == "leads") for key, m in movers]),
+        ):
+            yield _gauges(name, meaning, ["site", "mover"], values)
+        received = CounterMetricFamily("duecast_mover_received_bytes", "Its payload.", labels=["site", "mover"])
+        for key, mover in movers:
+            received.add_metric(key, mover.received_bytes)
+        yield received
         for name, meaning, field, scale in (  # Prometheus wants bytes
             ("link_nominal_bytes_per_second", "The link's rate when all is well.", "nominal_bps", 1 / 8),
             ("link_declared_bytes_per_second", "The link's rate now.", "declared_bps", 1 / 8),

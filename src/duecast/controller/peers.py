@@ -47,10 +47,11 @@ class Peers:
             server_hostname=tls.identity("controller", name),
         )
 
-    async def call_mover(self, site: str, path: str, body: msgspec.Struct | None, answer: type[T]) -> T:
+    async def call_mover(self, mover: str, path: str, body: msgspec.Struct | None, answer: type[T]) -> T:
+        site = self._cluster.site_of(mover)
         try:
             async with self.session.post(
-                f"https://{self._cluster.sites[site].address}{path}",
+                f"https://{self._cluster.mover_addresses[mover]}{path}",
                 data=msgspec.json.encode(body),
                 headers={"Content-Type": "application/json"},
                 ssl=self._credentials.calling,

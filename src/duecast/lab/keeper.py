@@ -18,7 +18,7 @@ from pathlib import Path
 from duecast.config import Cluster, load_cluster
 from duecast.lab.delay import carry_late
 from duecast.lab.doors import serve_doors
-from duecast.lab.layout import PORT, Layout, Names
+from duecast.lab.layout import Layout, Names
 from duecast.lab.namespaces import leave_host_network
 from duecast.lab.network import RIGHT_HARDWARE, WRONG_HARDWARE, Arc, Network
 from duecast.lab.processes import Child, run_daemon, skew_clock
@@ -58,11 +58,11 @@ class Keeper:
 
     def build_network(self, topology: Topology) -> tuple[dict[str, str], dict[str, str]]:
         """Returns each daemon's host within the lab, and the address of its door."""
-        doors = {name: socket.create_server(("127.0.0.1", 0), backlog=4096) for name in self._names.everyone}
+        doors = {name: socket.create_server(("127.0.0.1", 0), backlog=4096) for name in self._names.daemons}
         leave_host_network()
         self._network = Network(topology, [*self._names.controllers, *self._names.members])
-        hosts = {name: self._network.hosts[name].address for name in doors}
-        targets = {door: (hosts[name], PORT) for name, door in doors.items()}
+        hosts = {name: self._network.hosts[self._names.host(name)].address for name in doors}
+        targets = {door: (hosts[name], self._names.port(name)) for name, door in doors.items()}
         keep = [door.fileno() for door in targets]
         self._children["(doors)"] = Child(
             lambda: run_daemon(serve_doors(targets)), self._layout.log("doors"), keep=keep
@@ -81,7 +81,7 @@ class Keeper:
                 skew_clock(clock_offset_s)
             self._run(name, bootstrap)
 
-        namespace = self._network.hosts[name].namespace if self._network else None
+        namespace = self._network.hosts[self._names.host(name)].namespace if self._network else None
         self._children[name] = Child(work, self._layout.log(name), namespace)
 
     def _run(self, name: str, bootstrap: bool) -> None:
@@ -93,7 +93,7 @@ class Keeper:
 
             run_daemon(run_controller(self._cluster, name))
         else:
-            run_daemon(run_mover(self._cluster, name, record=self._layout.record(name)))
+            run_daemon(run_mover(self._cluster, name, record=self._layout.record(self._names.host(name))))
 
     def send(self, name: str, number: signal.Signals) -> None:
         self._children[name].send(number)
@@ -105,7 +105,7 @@ class Keeper:
         return self._children[name].pid
 
     def exit_codes(self) -> dict[str, int | None]:
-        return {name: self._children[name].exit_code() for name in self._names.everyone if name in self._children}
+        return {name: self._children[name].exit_code() for name in self._names.daemons if name in self._children}
 
     def shape(self, arc: Arc, rate_bps: int) -> None:
         self._shaped().shape(arc, rate_bps)

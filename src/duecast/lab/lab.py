@@ -12,7 +12,7 @@ from duecast.client import AsyncClient, Client
 from duecast.config import Role, load_cluster
 from duecast.lab.daemons import Daemons
 from duecast.lab.keeper import Keeper
-from duecast.lab.layout import PEER_PORT, PORT, Blueprint, Layout, free_addresses, name_daemons
+from duecast.lab.layout import PEER_PORT, Blueprint, Layout, free_addresses, name_daemons
 from duecast.lab.links import Links
 from duecast.lab.remote import LabError, RemoteKeeper
 from duecast.model.errors import Invalid, Unavailable
@@ -37,10 +37,14 @@ class Lab:
         controllers: int = 3,
         members: int = 3,
         space_bytes: Mapping[str, int] | None = None,
+        movers: Mapping[str, int] = {},
     ) -> None:
-        """In a `folder` that is given, the logs and the movers' records outlive the lab. The disks never do."""
+        """In a `folder` that is given, the logs and the movers' records outlive the lab. The disks never do.
+
+        `movers` has their number at the sites that have several. Those of site `a` are `a`, `a.2`, `a.3` and so on.
+        """
         self.topology, self.settings = topology, settings
-        self.names = name_daemons(topology, controllers, members)
+        self.names = name_daemons(topology, controllers, members, movers)
         self.tokens: dict[Role, str] = {role: secrets.token_hex(16) for role in get_args(Role)}
         if folder and folder.exists() and any(folder.iterdir()):
             raise Invalid("folder", f"{folder} is not empty")
@@ -71,7 +75,7 @@ class Lab:
         self._ending.close()
 
     def start(self) -> None:
-        for name in self.names.everyone:
+        for name in self.names.daemons:
             self.daemons.start(name)
         self.wait_ready()
 
@@ -84,8 +88,10 @@ class Lab:
             with suppress(Unavailable):
                 wanted = set(self.daemons.alive() if sites is None else sites)
                 # A new leader takes a site to be up before it has heard from it.
-                heard = {site.name for site in self.client.status().sites if site.up and site.free_bytes is not None}
-                down = [site for site in self.names.sites if site in wanted and site not in heard]
+                up = [site for site in self.client.status().sites if site.up and site.free_bytes is not None]
+                heard = {site.name for site in up if not site.movers}
+                heard |= {mover.name for site in up for mover in site.movers if mover.state != "away"}
+                down = [name for name in (*self.names.sites, *self.names.crew) if name in wanted and name not in heard]
                 if not down:
                     return
                 waiting_for = ", ".join(down[:8])
@@ -116,11 +122,11 @@ class Lab:
     def _describe(self, blueprint: Blueprint) -> None:
         if self.why_not_shaped:
             free = free_addresses()
-            inside = outside = {name: next(free) for name in self.names.everyone}
+            inside = outside = {name: next(free) for name in self.names.daemons}
             peers = {name: next(free) for name in self.names.members}
         else:
             hosts, outside = self._keeper.ask(Keeper.build_network, self.topology)
-            inside = {name: f"{host}:{PORT}" for name, host in hosts.items()}
+            inside = {name: f"{host}:{self.names.port(name)}" for name, host in hosts.items()}
             peers = {name: f"{hosts[name]}:{PEER_PORT}" for name in self.names.members}
         blueprint.write(self.layout.daemons_file, inside, peers)
         blueprint.write(self.layout.cluster_file, outside, peers)

@@ -25,19 +25,36 @@ class Names(NamedTuple):
     members: tuple[str, ...]
     controllers: tuple[str, ...]
     sites: tuple[str, ...]
+    crew: Mapping[str, str] = {}
+    """The site of each further mover. It runs on its site's host, at another port, so they share the shaped links."""
 
     @property
     def everyone(self) -> tuple[str, ...]:
+        """Each has a host and a disk."""
         return self.members + self.controllers + self.sites
 
+    @property
+    def daemons(self) -> tuple[str, ...]:
+        return (*self.everyone, *self.crew)
 
-def name_daemons(topology: Topology, controllers: int, members: int) -> Names:
+    def movers(self, site: str) -> list[str]:
+        return [site, *(name for name, own in self.crew.items() if own == site)]
+
+    def host(self, name: str) -> str:
+        return self.crew.get(name, name)
+
+    def port(self, name: str) -> int:
+        return PEER_PORT + self.movers(self.crew[name]).index(name) if name in self.crew else PORT
+
+
+def name_daemons(topology: Topology, controllers: int, members: int, movers: Mapping[str, int] = {}) -> Names:
     names = Names(
         tuple(f"ledger-{number + 1}" for number in range(members)),
         tuple(f"controller-{number + 1}" for number in range(controllers)),
         tuple(site.name for site in topology.sites),
+        {f"{site}.{number + 1}": site for site, count in movers.items() for number in range(1, count)},
     )
-    if taken := set(names.sites) & {*names.members, *names.controllers}:
+    if taken := set(names.sites) & {*names.members, *names.controllers, *names.crew}:
         raise Invalid("sites", f"the lab needs the name {taken.pop()!r} for itself")
     return names
 
@@ -119,7 +136,7 @@ class Blueprint(NamedTuple):
         file = config.ClusterFile(
             controllers=tuple(config.ControllerEntry(name, addresses[name]) for name in self.names.controllers),
             ledger=config.LedgerEntry(members),
-            sites=tuple(self._site(site, addresses[site.name]) for site in self.topology.sites),
+            sites=tuple(self._site(site, addresses) for site in self.topology.sites),
             links=tuple(config.LinkEntry(link.a, link.b, f"{link.rate_bps}bps") for link in self.topology.links),
             tokens=tuple(
                 config.TokenEntry(role, role, hashlib.sha256(token.encode()).hexdigest())
@@ -130,10 +147,10 @@ class Blueprint(NamedTuple):
         )
         path.write_text(tomli_w.dumps(msgspec.to_builtins(file)))
 
-    def _site(self, site: Site, address: str) -> config.SiteEntry:
+    def _site(self, site: Site, addresses: Mapping[str, str]) -> config.SiteEntry:
         return config.SiteEntry(
             site.name,
-            address,
+            addresses[site.name],
             store=self._relative(self.layout.store(site.name)),
             roots=() if site.relay else (self._relative(self.layout.root(site.name)),),
             space=f"{self.space_bytes[site.name]}B" if site.name in self.space_bytes else None,
@@ -142,6 +159,7 @@ class Blueprint(NamedTuple):
             lat=site.lat,
             lon=site.lon,
             groups=site.groups,
+            movers=tuple(config.MoverEntry(name, addresses[name]) for name in self.names.movers(site.name)[1:]),
         )
 
     def _settings(self) -> config.SettingsEntry:

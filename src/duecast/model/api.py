@@ -6,6 +6,7 @@ from typing import Annotated, Literal
 from msgspec import Meta, Struct
 
 from duecast.model.dataset import Dataset, Name, Size
+from duecast.model.orders import MoverState
 
 Time = Annotated[datetime, Meta(tz=True)]
 Text = Annotated[str, Meta(max_length=256)]
@@ -178,6 +179,8 @@ class SiteView(Struct, frozen=True):
     up: bool
     free_bytes: int | None
     clock_offset_s: float | None
+    movers: tuple[MoverState, ...] = ()
+    """Empty if the site has only one, or is down."""
 
 
 class LinkView(Struct, frozen=True):

@@ -3,12 +3,12 @@
 Times are on the leader's clock. A mover converts them with `Orders.clock_s`, and never trusts its own date.
 """
 
-from typing import Annotated, TypeAlias
+from typing import Annotated, Literal, TypeAlias
 
 from msgspec import Meta, Struct
 
 from duecast.model.chunks import MAX_CHUNKS
-from duecast.model.dataset import Dataset
+from duecast.model.dataset import Dataset, Name
 
 ChunkNumber = Annotated[int, Meta(ge=0, le=MAX_CHUNKS)]
 Count = Annotated[int, Meta(ge=0, le=2**62)]
@@ -84,6 +84,15 @@ class Holding(Struct, frozen=True, array_like=True, gc=False):
     """The requests that this completes: the tree was put in place, or found intact, after the mover heard of them."""
 
 
+class MoverState(Struct, frozen=True):
+    """One of a site's several movers."""
+
+    name: Name
+    state: Literal["leads", "follows", "away"]
+    received_bytes: Count = 0
+    """Since it joined its present lead."""
+
+
 class Inventory(Struct, frozen=True):
     """A mover's report, and its heartbeat."""
 
@@ -104,3 +113,5 @@ class Inventory(Struct, frozen=True):
     """A fresh, sure measurement of the link from each of these neighbours, as a link rate. Zero if it is dead."""
     troubles: tuple[str, ...] = ()
     """What an operator should hear of, since the last report: a damaged chunk, a changed source file, a full disk."""
+    movers: Annotated[tuple[MoverState, ...], Meta(max_length=256)] = ()
+    """Empty if the site has only one."""

@@ -49,6 +49,8 @@ class Control:
         self.through: str | None = None
         """The neighbour that carries the connection, if any does."""
         self.news = asyncio.Event()
+        self.may_speak: Callable[[], bool] = lambda: True
+        """Not a crew's lead whose lease has run out: it would take the store's shut door for the loss of all data."""
         self._unanswered_s: dict[str, float] = {}  # since when each controller has been called in vain
         self._heard_s = time.monotonic()  # when the leader last spoke
         self._patience_s = core.settings.silence_s / 4
@@ -152,6 +154,8 @@ class Control:
     async def _report(self, socket: ClientWebSocketResponse) -> None:
         gap_s = min(REPORT_GAP_S, self._core.timing.tick_s)
         for number in itertools.count():
+            while not self.may_speak():
+                await asyncio.sleep(gap_s)
             self.news.clear()
             inventory = self._core.inventory(
                 full=not number, free_bytes=self._inbox.free_bytes, date_s=time.time(), now_s=time.monotonic()

@@ -7,7 +7,7 @@ import uuid
 from functools import partial
 from pathlib import Path
 
-from aiohttp import ClientSession, ClientTimeout, TCPConnector
+from aiohttp import ClientSession, ClientTimeout, TCPConnector, web
 
 from duecast.config import Cluster
 from duecast.model.errors import DuecastError, Invalid, ungrouped
@@ -20,7 +20,7 @@ from duecast.mover.dialer import Dialer
 from duecast.mover.inbox import Inbox
 from duecast.mover.keeper import Keeper, Threads, on
 from duecast.mover.receiver import Receiver
-from duecast.mover.record import open_record
+from duecast.mover.record import Record, open_record
 from duecast.mover.scrubber import scrub
 from duecast.mover.server import Server
 from duecast.mover.store.disk import open_site
@@ -31,31 +31,42 @@ BUSY_CPU = 0.7
 """An event loop that uses more of a core than this may itself be what limits its links."""
 
 
-async def run_mover(cluster: Cluster, site: str, *, record: Path | None = None) -> None:
+async def run_mover(cluster: Cluster, name: str, *, record: Path | None = None) -> None:
     """Runs until it is cancelled."""
-    if site not in cluster.sites:
-        raise Invalid("site", f"{cluster.path.name} has no site {site!r}")
+    if name not in cluster.mover_addresses:
+        raise Invalid("site", f"{cluster.path.name} has no site {name!r}")
+    site = cluster.site_of(name)
+    with ungrouped(DuecastError), open_record(site, record) as recorder:
+        async with ClientSession(connector=TCPConnector(limit=0), timeout=ClientTimeout()) as session:
+            if cluster.sites[site].movers:
+                from duecast.mover.crew.daemon import run_in_crew  # it builds on this module
+
+                await run_in_crew(cluster, name, recorder, session)
+            else:
+                await _run_alone(cluster, site, recorder, session)
+
+
+async def _run_alone(cluster: Cluster, site: str, record: Record, session: ClientSession) -> None:
     threads = Threads()
     core = MoverCore(site, uuid.uuid4().hex, cluster.topology.neighbours()[site], cluster.settings, time.monotonic())
-    with ungrouped(DuecastError), open_site(cluster, site) as store, open_record(site, record) as recorder:
+    with open_site(cluster, site) as store:
         try:
-            async with (
-                ClientSession(connector=TCPConnector(limit=0), timeout=ClientTimeout()) as session,
-                asyncio.TaskGroup() as tasks,
-            ):
-                keeper = Keeper(core, store, recorder, threads, tasks)
-                await Mover(cluster, keeper, Dialer(cluster, site, session)).run()
+            async with asyncio.TaskGroup() as tasks:
+                await Mover(cluster, Keeper(core, store, record, threads, tasks), Dialer(cluster, site, session)).run()
         finally:
             store.close()
             threads.close()
 
 
 class Mover:
+    recovery_s = 5.0
+    """How long a start waits for everything to be hashed again. What is left by then is hashed in the background."""
+
     def __init__(self, cluster: Cluster, keeper: Keeper, dialer: Dialer) -> None:
         self._cluster, self._keeper, self._core = cluster, keeper, keeper.core
         self._inbox = Inbox(keeper, cluster.space_bytes(self._core.site))
         self._control = Control(self._core, self._inbox, dialer, self._obey, len(cluster.sites))
-        self._server = Server(cluster, keeper, self._status)
+        self._server = Server(cluster, dialer.mover, keeper, self._status)
         self._receivers = {
             name: Receiver(name, self._core, self._inbox, dialer, self._act, self._server.charge)
             for name in self._core.nominal_bps
@@ -67,24 +78,35 @@ class Mover:
     async def run(self) -> None:
         """Says nothing to anyone until it knows what it really has."""
         keeper = self._keeper
-        await keeper.recover()
-        await self._inbox.count_space()
-        await self._restore_orders()
-        keeper.spawn(self._server.run())
-        for job in self._inbox.run, self._tick, self._count_space, self._sweep, self._recheck, self._save_orders:
+        await self._recover()
+        keeper.spawn(self._server.run(self._routes()))
+        for job in self._inbox.run, self._tick, self._count_space, *(each.run for each in self._receivers.values()):
             keeper.spawn(job())
         if self._cluster.sites[self._core.site].s3:
             keeper.spawn(keeper.watch_buckets())
+        self._start_site_jobs()
+        while await self._due.wait():
+            self._due.clear()
+            self._act()
+
+    async def _recover(self) -> None:
+        await self._keeper.recover(self.recovery_s)
+        await self._inbox.count_space()
+        await self._restore_orders()
+
+    def _start_site_jobs(self) -> None:
+        """What one mover does for the whole site, however many it has."""
+        keeper = self._keeper
+        for job in self._sweep, self._recheck, self._save_orders:
+            keeper.spawn(job())
         keeper.spawn(scrub(keeper, self._cluster.scrub_s(self._core.site)))
-        for receiver in self._receivers.values():
-            keeper.spawn(receiver.run())
         for controller in self._cluster.controllers:
             keeper.spawn(self._control.call_directly(controller))
             keeper.spawn(self._control.call_through_neighbours(controller))
         log.info("%s is up, with %d dataset(s)", self._core.site, len(keeper.copies))
-        while await self._due.wait():
-            self._due.clear()
-            self._act()
+
+    def _routes(self) -> list[web.RouteDef]:
+        return []
 
     def _act(self) -> None:
         for instruction in self._core.drain(time.monotonic()):

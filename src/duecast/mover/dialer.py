@@ -4,14 +4,16 @@ import asyncio
 import contextlib
 import socket
 import struct
-from collections.abc import Coroutine
+import time
+from collections.abc import Coroutine, Iterator
 from typing import Any
 
 from aiohttp import ClientSession, ClientWebSocketResponse, web
 from yarl import URL
 
 from duecast.config import Cluster, split_address
-from duecast.mover.link import Link
+from duecast.mover.core.callers import Choice
+from duecast.mover.link import PATH, Link
 from duecast.mover.protocol import MAX_FRAME_BYTES
 from duecast.net import tls
 from duecast.net.sockets import connect
@@ -20,34 +22,56 @@ MAX_ORDERS_BYTES = 64 << 20
 
 
 class Dialer:
-    def __init__(self, cluster: Cluster, site: str, session: ClientSession) -> None:
-        self._cluster, self._site, self._session = cluster, site, session
-        self._context = tls.client_context(cluster.certificates, ("site", site))
+    def __init__(self, cluster: Cluster, mover: str, session: ClientSession) -> None:
+        self._cluster, self.mover, self._site, self._session = cluster, mover, cluster.site_of(mover), session
+        self._context = tls.client_context(cluster.certificates, ("site", self._site))
+        self._query = {} if mover == self._site else {"mover": mover}
+        self.choices = {
+            name: Choice(self._site, cluster.movers(name), cluster.settings)
+            for name in cluster.topology.neighbours()[self._site]
+        }
 
-    async def link(self, name: str) -> Link:
-        address, identity = self._cluster.address_over_link(name, self._site), tls.identity("site", name)
-        link = Link(identity)
-        async with asyncio.timeout(self._cluster.settings.silence_s):
-            await connect(address, self._context, identity, link)
-            try:
-                await link.opened()
-            except asyncio.CancelledError:
-                link.abort()
-                raise
+    async def link(self, name: str, mover: str, patience_s: float) -> Link:
+        """To this one of the neighbour's movers."""
+        address, identity = self._cluster.address_over_link(mover, self._site), tls.identity("site", name)
+        link = Link(identity, str(URL.build(path=PATH, query=self._query)))
+        with self._noting_failure(name, mover):
+            async with asyncio.timeout(patience_s):
+                await connect(address, self._context, identity, link)
+                try:
+                    await link.opened()
+                except asyncio.CancelledError:
+                    link.abort()
+                    raise
         return link
 
     async def neighbour(self, name: str, path: str) -> ClientWebSocketResponse:
-        address = self._cluster.address_over_link(name, self._site)
-        return await self._open(address, path, tls.identity("site", name), MAX_FRAME_BYTES)
+        mover, _ = self.choices[name].best(0, time.monotonic())
+        address = self._cluster.address_over_link(mover, self._site)
+        with self._noting_failure(name, mover):
+            return await self._open(address, path, tls.identity("site", name), MAX_FRAME_BYTES)
+
+    async def lead(self, address: str, patience_s: float) -> ClientWebSocketResponse:
+        async with asyncio.timeout(patience_s):
+            identity = tls.identity("site", self._site)
+            return await self._open(split_address(address), "/v1/crew", identity, MAX_ORDERS_BYTES)
 
     async def controller(self, name: str, through: tuple[str, int] | None = None) -> ClientWebSocketResponse:
         address = through or split_address(self._cluster.controllers[name].address)
         return await self._open(address, "/v1/mover", tls.identity("controller", name), MAX_ORDERS_BYTES)
 
+    @contextlib.contextmanager
+    def _noting_failure(self, name: str, mover: str) -> Iterator[None]:
+        try:
+            yield
+        except OSError:
+            self.choices[name].failed(mover, time.monotonic())
+            raise
+
     async def _open(
         self, address: tuple[str, int], path: str, identity: str, limit_bytes: int
     ) -> ClientWebSocketResponse:
-        url = URL.build(scheme="wss", host=address[0], port=address[1], path=path)
+        url = URL.build(scheme="wss", host=address[0], port=address[1], path=path, query=self._query)
         async with asyncio.timeout(self._cluster.settings.silence_s):
             return await self._session.ws_connect(
                 url, ssl=self._context, server_hostname=identity, max_msg_size=limit_bytes

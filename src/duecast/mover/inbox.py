@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import time
 from collections import deque
+from collections.abc import Callable
 from functools import partial
 
 from duecast.model.units import format_size
@@ -21,6 +22,8 @@ class Inbox:
     def __init__(self, keeper: Keeper, space_bytes: int | None) -> None:
         self._keeper, self._core, self._space_bytes = keeper, keeper.core, space_bytes
         self.free_bytes = 0
+        self.listeners: list[Callable[[str], None]] = []
+        """Each is called with a dataset of which a chunk has been written."""
         self._arrivals: dict[str, dict[int, Arrival]] = {}
         self._loads: dict[Arrival, Load] = {}
         self._waiting_bytes = 0
@@ -104,6 +107,8 @@ class Inbox:
             self._core.intake.shun(claim, time.monotonic())
         elif arrival.copy and not arrival.error:
             (keeper.take_in if claim.chunk == MANIFEST else keeper.refresh)(arrival.copy)
+            for listener in self.listeners:
+                listener(claim.stock.dataset.id)
         self._core.intake.settled(claim)
         self._tell_room()
         keeper.changed(claim.stock.dataset.id)

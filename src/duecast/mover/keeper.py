@@ -19,8 +19,6 @@ from duecast.mover.store.interface import Copy, Damaged, Overtaken, Store
 log = logging.getLogger(__name__)
 _T = TypeVar("_T")
 
-RECOVERY_S = 5.0
-"""How long a start waits for everything to be hashed again. What is left by then is hashed in the background."""
 TROUBLE_AGAIN_S = 30.0
 
 
@@ -35,9 +33,10 @@ class Threads:
         self.recheck = ThreadPoolExecutor(4, "recheck")  # it may have to hash a replica, and must not hold up a landing
         self.hash = ThreadPoolExecutor(4, "hash")
         self.chores = ThreadPoolExecutor(2, "chores")
+        self.crew = ThreadPoolExecutor(1, "crew")  # looks at what the site's other movers have done
 
     def close(self) -> None:
-        for pool in self.write, self.read, self.bucket, self.land, self.recheck, self.hash, self.chores:
+        for pool in self.write, self.read, self.bucket, self.land, self.recheck, self.hash, self.chores, self.crew:
             pool.shutdown(cancel_futures=True)
 
 
@@ -60,7 +59,7 @@ class Keeper:
     def spawn(self, work: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
         return self._tasks.create_task(work)
 
-    async def recover(self) -> None:
+    async def recover(self, wait_s: float) -> None:
         copies, losses = await on(self.threads.write, self.store.recover)
         for loss in losses:
             self.trouble(loss)
@@ -68,7 +67,7 @@ class Keeper:
             self.take_in(copy)
         self.record.holds(copies)
         checks = self.spawn(self._verify_all(sorted(copies, key=lambda copy: copy.stored.landed)))
-        await asyncio.wait([checks], timeout=RECOVERY_S)
+        await asyncio.wait([checks], timeout=wait_s)
         for copy in copies:
             if copy.stored.landed and copy.has_replica:
                 self.record.complete(copy)
@@ -86,11 +85,14 @@ class Keeper:
             return
         stock = self.core.stocks.get(dataset)
         if stock and (lost := stock.held & ~stored.held):
-            self.record.dropped(dataset, lost)
-            where = f" in {copy.location!r}" if stored.kept else ""
-            self.trouble(f"{lost.bit_count()} chunk(s) of {stored.dataset.folder} are damaged or gone{where}")
+            self._note_loss(copy, lost)
         self.core.holds(stored)
         self.changed(dataset)
+
+    def _note_loss(self, copy: Copy, lost: Chunks) -> None:
+        dataset, where = copy.stored.dataset, f" in {copy.location!r}" if copy.stored.kept else ""
+        self.record.dropped(dataset.id, lost)
+        self.trouble(f"{lost.bit_count()} chunk(s) of {dataset.folder} are damaged or gone{where}")
 
     def trouble(self, text: str) -> None:
         now_s = time.monotonic()
@@ -121,7 +123,7 @@ class Keeper:
     async def discard(self, copy: Copy, chunks: Chunks) -> None:
         """Damage seldom comes alone, so the rest of the copy is checked too."""
         await self._attempt(self.threads.write, copy, "note damage to", lambda: copy.discard(chunks))
-        self._check_soon(copy, copy.stored.held)
+        self.check_soon(copy, copy.stored.held)
 
     async def look_over(self, needed: set[str]) -> None:
         """Notices trees that were deleted, and needed ones that are back: an original may be the only copy there is."""
@@ -130,9 +132,9 @@ class Keeper:
         for copy in kept:
             dataset, held, *_ = copy.stored
             if copy in vanished:
-                self._check_soon(copy, held)
+                self.check_soon(copy, held)
             elif dataset.id in needed and held != dataset.whole:
-                self._check_soon(copy, dataset.whole & ~held)
+                self.check_soon(copy, dataset.whole & ~held)
 
     async def watch_buckets(self) -> None:
         """What lies in a bucket that keeps failing is reported as gone, and is held again as soon as it answers."""
@@ -149,7 +151,7 @@ class Keeper:
             reason = error.strerror if isinstance(error, OSError) else error
             self.trouble(f"cannot {verb} {copy.stored.dataset.folder}: {reason}")
 
-    def _check_soon(self, copy: Copy, chunks: Chunks) -> None:
+    def check_soon(self, copy: Copy, chunks: Chunks) -> None:
         if copy not in self._checking:
             self._checking.add(copy)
             self.spawn(self._check(copy, chunks)).add_done_callback(lambda _: self._checking.remove(copy))

@@ -35,6 +35,9 @@ class Receiver:
         self._neighbour, self._core, self._inbox, self._dialer, self._act = neighbour, core, inbox, dialer, act
         self._unsent: asyncio.Queue[ToSender] = asyncio.Queue(MAX_UNSENT)
         self._hung_up = asyncio.Event()
+        self._choice = dialer.choices[neighbour]
+        self._mover = neighbour  # the one of its movers that was called last
+        self._moving_on = False
 
     def send(self, message: ToSender) -> None:
         try:
@@ -43,17 +46,21 @@ class Receiver:
             self.hang_up()
 
     def hang_up(self) -> None:
+        self._choice.failed(self._mover, time.monotonic())
         self._hung_up.set()
 
     async def run(self) -> None:
         while True:
+            self._mover, patience_s = self._choice.best(self._core.rank, time.monotonic())
+            self._moving_on = False
             try:
-                socket = await self._dialer.link(self._neighbour)
+                socket = await self._dialer.link(self._neighbour, self._mover, patience_s)
             except OSError as error:
                 log.debug("cannot reach %s: %s", self._neighbour, error)
             else:
                 await self._use(socket)
-            await self._pause()
+            if not self._moving_on:
+                await self._pause()
 
     async def _pause(self) -> None:
         """A link that has work is tried again promptly, and an idle one now and then."""
@@ -105,3 +112,6 @@ class Receiver:
                 intake.filler(name, len(data), last, now_s)
             case Pong():
                 intake.ponged(name, message, now_s)
+                if self._choice.would_move(self._mover, message.movers, self._core.rank, now_s):
+                    self._moving_on = True
+                    self._hung_up.set()

@@ -20,11 +20,14 @@ log = logging.getLogger(__name__)
 
 
 class Record:
-    def __init__(self, site: str, file: int | None) -> None:
-        self._site, self._file = site, file
+    def __init__(self, site: str, file: int | None, events: frozenset[str] | None = None) -> None:
+        self._site, self._file, self._events = site, file, events
+
+    def only(self, events: frozenset[str]) -> "Record":
+        return Record(self._site, self._file, events)
 
     def write(self, event: str, fields: dict[str, object]) -> None:
-        if self._file is not None:
+        if self._file is not None and (self._events is None or event in self._events):
             try:
                 os.write(self._file, msgspec.json.encode({"event": event, "t": time.time()} | fields) + b"\n")
             except OSError as error:

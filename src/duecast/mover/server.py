@@ -11,7 +11,7 @@ import msgspec
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
-from duecast.config import Cluster, split_address
+from duecast.config import MAX_MOVERS, Cluster, split_address
 from duecast.model.api import Publication
 from duecast.model.errors import Conflict, Invalid, NotFound
 from duecast.mover import link
@@ -19,7 +19,7 @@ from duecast.mover.core.pacer import Pacer
 from duecast.mover.dialer import cut
 from duecast.mover.keeper import Keeper
 from duecast.mover.protocol import MAX_FRAME_BYTES
-from duecast.mover.sender import Sender
+from duecast.mover.sender import Sender, caller_of
 from duecast.mover.tunnel import splice
 from duecast.mover.wire import Wire
 from duecast.net import tls
@@ -59,15 +59,17 @@ def _caller(request: web.Request, part: tls.Part) -> str | None:
 
 
 class Server:
-    def __init__(self, cluster: Cluster, keeper: Keeper, status: Callable[[], object]) -> None:
-        self._cluster, self._keeper, self._status = cluster, keeper, status
-        self._pacers = {neighbour: Pacer() for neighbour in keeper.core.nominal_bps}
-        self._senders: dict[str, Sender] = {}
+    def __init__(self, cluster: Cluster, name: str, keeper: Keeper, status: Callable[[], object]) -> None:
+        self._cluster, self._name, self._keeper, self._status = cluster, name, keeper, status
+        self._pacers: dict[str, dict[str, Pacer]] = {neighbour: {} for neighbour in keeper.core.nominal_bps}
+        self._senders: dict[tuple[str, str], Sender] = {}  # for each mover of each neighbour
         self._tunnels: Counter[str] = Counter()
         keeper.listeners.append(self._notice)
 
-    async def run(self) -> None:
+    async def run(self, routes: list[web.RouteDef]) -> None:
+        """These routes go before its own."""
         app = web.Application(middlewares=[_errors], client_max_size=1 << 16)
+        app.add_routes(routes)
         app.router.add_get(link.PATH, self._link)
         app.router.add_get("/v1/tunnel/{controller}", self._tunnel)
         app.router.add_post("/v1/publish", self._publish)
@@ -79,22 +81,24 @@ class Server:
         await runner.setup()
         try:
             assert runner.server
-            await serve(self._own_address(site), context, runner.server)
+            await serve(self._own_address(), context, runner.server)
         except OSError as error:
             raise Invalid(
-                "address", f"cannot listen on {self._cluster.sites[site].address}: {error.strerror}"
+                "address", f"cannot listen on {self._cluster.mover_addresses[self._name]}: {error.strerror}"
             ) from None
         finally:
             await runner.cleanup()
 
     def charge(self, neighbour: str, wire_bytes: int) -> None:
         """For what else has gone to this neighbour, over the same link as its chunks."""
-        self._pacers[neighbour].charge(wire_bytes * self._cluster.settings.payload_share, time.monotonic())
+        pacers = [pacer for caller, pacer in self._pacers[neighbour].items() if (neighbour, caller) in self._senders]
+        for pacer in pacers:
+            pacer.charge(wire_bytes * self._cluster.settings.payload_share / len(pacers), time.monotonic())
 
-    def _own_address(self, site: str) -> tuple[str | None, int]:
-        """Every interface, unless everyone reaches this site at the same loopback address."""
-        host, port = split_address(self._cluster.sites[site].address)
-        hosts = {host} | {self._cluster.address_over_link(site, neighbour)[0] for neighbour in self._pacers}
+    def _own_address(self) -> tuple[str | None, int]:
+        """Every interface, unless everyone reaches this mover at the same loopback address."""
+        host, port = split_address(self._cluster.mover_addresses[self._name])
+        hosts = {host} | {self._cluster.address_over_link(self._name, neighbour)[0] for neighbour in self._pacers}
         return (host if len(hosts) == 1 and host.startswith(("127.", "localhost", "::1")) else None), port
 
     def _notice(self, dataset: str) -> None:
@@ -107,24 +111,36 @@ class Server:
             raise web.HTTPForbidden(text="only for this site's neighbours")
         return name
 
+    def _pacer(self, request: web.Request, neighbour: str) -> tuple[str, Pacer]:
+        """Which of the neighbour's movers is calling, and its pacer. However many there are, they share one budget."""
+        caller, pacers = caller_of(request, neighbour), self._pacers[neighbour]
+        if caller not in pacers and len(pacers) >= MAX_MOVERS:
+            gone = next((name for name in pacers if (neighbour, name) not in self._senders), None)
+            if gone is None:
+                raise web.HTTPTooManyRequests
+            del pacers[gone]
+        return caller, pacers.setdefault(caller, Pacer())
+
     def _require_controller(self, request: web.Request) -> None:
         if _caller(request, "controller") not in self._cluster.controllers:
             raise web.HTTPForbidden(text="only for controllers")
 
     async def _link(self, request: web.Request) -> web.StreamResponse:
         neighbour = self._neighbour(request)
+        caller, pacer = self._pacer(request, neighbour)
         socket = web.WebSocketResponse(compress=False, max_msg_size=MAX_FRAME_BYTES)
         await socket.prepare(request)
-        if older := self._senders.get(neighbour):
+        if older := self._senders.get((neighbour, caller)):
             older.end()
-        sender = self._senders[neighbour] = Sender(neighbour, request, socket, self._keeper, self._pacers[neighbour])
+        sender = self._senders[neighbour, caller] = Sender(neighbour, request, socket, self._keeper, pacer)
         try:
             await sender.run()
         except (Invalid, ConnectionError) as error:
             log.warning("the link to %s broke: %s", neighbour, error)
         finally:
-            if self._senders.get(neighbour) is sender:
-                del self._senders[neighbour]
+            if self._senders.get((neighbour, caller)) is sender:
+                del self._senders[neighbour, caller]
+                self._keeper.core.callers.left(neighbour, caller)
             await cut(socket)
         return socket
 

@@ -67,7 +67,9 @@ def issue(cluster: Cluster, *, renew: Collection[str] = (), renew_all: bool = Fa
 
 def _hosts_by_daemon(cluster: Cluster) -> dict[tuple[Part, str], list[str]]:
     file = cluster.file
-    addresses: dict[tuple[Part, str], list[str]] = {("site", site.name): [site.address] for site in file.sites}
+    addresses: dict[tuple[Part, str], list[str]] = {
+        ("site", site): [cluster.mover_addresses[mover] for mover in cluster.movers(site)] for site in cluster.sites
+    }
     addresses |= {("controller", entry.name): [entry.address] for entry in file.controllers}
     addresses |= {("ledger", entry.name): [entry.address, entry.peer_address] for entry in file.ledger.members}
     return {

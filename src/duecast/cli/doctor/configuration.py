@@ -14,6 +14,8 @@ from duecast.model.units import format_size
 
 FEWEST_CHUNKS_PER_SLOT = 50
 """On the slowest link. With fewer, rounding to whole chunks wastes much of each round."""
+FEWEST_CHUNKS_PER_ROUND = 4
+"""For each of a site's movers, which gets an equal part of a link. With fewer, a hop may take longer than a round."""
 
 
 def check(cluster: Cluster) -> list[Finding]:
@@ -30,7 +32,7 @@ def _mistakes(cluster: Cluster) -> Iterator[str]:
     file = cluster.file
     addresses = Counter(
         [
-            *(site.address for site in file.sites),
+            *cluster.mover_addresses.values(),
             *(controller.address for controller in file.controllers),
             *(address for member in file.ledger.members for address in (member.address, member.peer_address)),
         ]
@@ -61,3 +63,8 @@ def _risks(cluster: Cluster) -> Iterator[str]:
     slot_bytes = min(link.rate_bps for link in cluster.topology.links) / 8 * settings.slot_s
     if settings.chunk_bytes > (largest_bytes := slot_bytes / FEWEST_CHUNKS_PER_SLOT):
         yield f"settings.chunk is too large for the slowest link; make it {format_size(largest_bytes)} or less"
+    for site, links in cluster.topology.neighbours().items():
+        movers = len(cluster.movers(site))
+        largest_bytes = min(links.values(), default=0) / movers / 8 * settings.round_s / FEWEST_CHUNKS_PER_ROUND
+        if movers > 1 and settings.chunk_bytes > largest_bytes:
+            yield f"for {movers} movers at {site}, make settings.chunk {format_size(largest_bytes)} or less"

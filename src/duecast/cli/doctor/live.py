@@ -33,10 +33,15 @@ async def _reach(cluster: Cluster) -> list[Finding]:
     context, turns = tls.client_context(cluster.certificates), asyncio.Semaphore(AT_ONCE)
 
     async def greet(daemon: tuple[tls.Part, str], address: str) -> datetime | str:
+        part, name = daemon
         async with turns:
-            return await _handshake(address, tls.identity(*daemon), context)
+            return await _handshake(
+                address, tls.identity(part, cluster.site_of(name) if part == "site" else name), context
+            )
 
     addresses = daemons(cluster)
+    for name, address in cluster.mover_addresses.items():
+        addresses["site", name] = address
     outcomes = dict(zip(addresses, await asyncio.gather(*map(greet, addresses, addresses.values())), strict=True))
     findings: list[Finding] = []
     for part in _TITLES:
@@ -102,6 +107,8 @@ def judge_status(cluster: Cluster, status: Status, own_offset_s: float) -> list[
         findings.append(Finding("failed", "sites", f"the leader does not hear from {words.some(down)}"))
     else:
         findings.append(Finding("ok", "sites", f"all {len(status.sites)} report to the leader"))
+    if away := [mover.name for site in status.sites for mover in site.movers if mover.state == "away"]:
+        findings.append(Finding("warning", "sites", f"not at work with their site's other movers: {words.some(away)}"))
     offsets_s = {"this machine": own_offset_s} | {site.name: site.clock_offset_s or 0.0 for site in status.sites}
     off = [f"{name} ({offset_s:+.0f} s)" for name, offset_s in offsets_s.items() if abs(offset_s) > CLOCK_TOLERANCE_S]
     troubles = [Finding("warning", "clocks", f"off the cluster's clock: {words.some(off)}")] if off else []

@@ -16,6 +16,7 @@ from duecast.model.errors import Invalid, NotFound, Unavailable
 from duecast.model.protocol import Verification
 
 T = TypeVar("T")
+MOST_LEADS = 3
 REPORT_PAUSES_S = tuple(0.01 * 1.5**step for step in range(14))
 """Between looks for a mover's report of what it has published. Nearly six seconds in all."""
 
@@ -25,7 +26,7 @@ async def publish(leadership: Leadership, call: Call) -> bytes | None:
     site = publication.site
 
     async def work() -> bytes:
-        dataset = await _ask_mover(leadership, site, "/v1/publish", publication, Dataset)
+        dataset = await _ask_site(leadership, call, site, "/v1/publish", publication, Dataset)
 
         def enter(core: Core, now_s: float) -> DatasetView | None:
             # The mover's answer may be stale by now: a removal or a crash can come in between. Its reports are not.
@@ -50,7 +51,7 @@ async def verify(leadership: Leadership, call: Call) -> bytes | None:
     async def work() -> bytes:
         view = await leadership.decider.ask(call.token.name, lambda core, _: core.dataset(call.path["dataset"]))
         path = f"/v1/verify/{view.dataset.id}"
-        return msgspec.json.encode(await _ask_mover(leadership, site, path, None, Verification))
+        return msgspec.json.encode(await _ask_site(leadership, call, site, path, None, Verification))
 
     if site not in leadership.cluster.sites:
         raise NotFound(f"site: unknown site {site!r}")
@@ -60,6 +61,39 @@ async def verify(leadership: Leadership, call: Call) -> bytes | None:
 async def _as_job(leadership: Leadership, call: Call, work: Callable[[], Awaitable[bytes]]) -> bytes | None:
     key = call.token.name, call.key, call.fingerprint
     return await leadership.jobs.outcome(call.token.name, key, work, keep=call.key is not None)
+
+
+async def _ask_site(
+    leadership: Leadership, call: Call, site: str, path: str, body: msgspec.Struct | None, answer: type[T]
+) -> T:
+    """Of several movers the lead is asked. If another takes over meanwhile, that one is."""
+    movers, settings = leadership.cluster.movers(site), leadership.cluster.settings
+    if len(movers) == 1:
+        return await _ask_mover(leadership, site, path, body, answer)
+
+    async def speaker() -> tuple[str, str | None]:
+        return await leadership.decider.ask(call.token.name, lambda core, _: core.speaker(site))
+
+    for _ in range(MOST_LEADS):
+        asked, patience_s = await speaker(), 2 * settings.silence_s
+        mover = asked[0] if asked[0] in movers else site  # any other passes the call on
+        asking = asyncio.create_task(leadership.peers.call_mover(mover, path, body, answer))
+        try:
+            while await speaker() == asked:
+                if asking.done():
+                    await asyncio.sleep(settings.heartbeat_s)
+                else:
+                    await asyncio.wait((asking,), timeout=settings.heartbeat_s)
+                if asking.done() and (patience_s <= 0 or not isinstance(asking.exception(), MoverFailed)):
+                    return asking.result()
+                if patience_s <= 0:
+                    raise MoverFailed(f"the movers of {site} are silent")
+                patience_s -= settings.heartbeat_s
+                if site in leadership.movers and not asking.done():
+                    patience_s = 2 * settings.silence_s
+        finally:
+            asking.cancel()
+    raise MoverFailed(f"the lead of {site}'s movers keeps changing")
 
 
 async def _ask_mover(leadership: Leadership, site: str, path: str, body: msgspec.Struct | None, answer: type[T]) -> T:

@@ -229,6 +229,11 @@ class Core:
     def datasets(self) -> list[api.DatasetView]:
         return [self._catalogue.view(record) for record in self._catalogue.by_id.values()]
 
+    def speaker(self, site: str) -> tuple[str, str | None]:
+        """The mover that last reported for a site, and its boot."""
+        state = self._sites[self.planner.backbone.site[site]]
+        return next((mover.name for mover in state.movers if mover.state == "leads"), site), state.boot
+
     def status(self, now_s: float) -> api.Status:
         planner, troubled = self.planner, self._requests.troubled.values()
         will_miss = sum(bool(record.warned) for record in troubled)

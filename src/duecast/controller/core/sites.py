@@ -10,7 +10,7 @@ from msgspec import Struct
 from duecast.controller.core.records import DatasetRecord, Outbox, saved_in
 from duecast.model.api import SiteView
 from duecast.model.chunks import from_runs, runs
-from duecast.model.orders import Holding, Inventory
+from duecast.model.orders import Holding, Inventory, MoverState
 from duecast.model.topology import Site
 from duecast.planner.planner import Planner
 
@@ -35,6 +35,7 @@ class SiteState:
     free_bytes: int | None = None
     clock_offset_s: float | None = None
     obeying: tuple[int, int] = (0, 0)
+    movers: tuple[MoverState, ...] = ()
     datasets: set[str] = field(default_factory=set)
     landed: set[str] = field(default_factory=set)
     loose: dict[str, Holding] = field(default_factory=dict)
@@ -90,6 +91,7 @@ class Sites:
             inventory.obeying,
         )
         state.free_bytes, state.clock_offset_s = inventory.free_bytes, inventory.clock_s - now_s
+        state.movers = inventory.movers
         self.reserve_for_unpacking(site, 0)
         self.awaited.discard(site)
         if site in self._planner.down:
@@ -176,6 +178,7 @@ class Sites:
 
     def view(self, number: int, site: Site) -> SiteView:
         state, up = self._states[number], number not in self._planner.down
+        movers = state.movers if up else ()
         return SiteView(
-            site.name, site.relay, site.lat, site.lon, site.groups, up, state.free_bytes, state.clock_offset_s
+            site.name, site.relay, site.lat, site.lon, site.groups, up, state.free_bytes, state.clock_offset_s, movers
         )

@@ -29,6 +29,10 @@ class Inlet:
         self.pull = Pull(neighbour, ((0.0, 0),), 0, ())
         self.picker = Picker((), 0)
         self.rate_bps = 0
+        self.parts = 1
+        """So many of the site's movers fetch over the link. `pull` and `rate_bps` are one part."""
+        self.patience_s = settings.silence_s
+        """How long it may be silent before another connection is made."""
         self.heard_s = self.fed_s = self.needed_since_s = now_s
         self.claims: dict[int, Claim] = {}
         self.slot_bytes = 0
@@ -76,14 +80,14 @@ class Inlet:
     def asked_bytes(self) -> int:
         return sum(claim.left_bytes for claim in self.claims.values())
 
-    def first_available(self, fetch: Fetch, stock: Stock | None) -> int | None:
+    def first_available(self, fetch: Fetch, stock: Stock | None, dealt: Chunks) -> int | None:
         offered = self.offered.get(fetch.dataset)
         if stock is None or offered is None:
             return None
         shunned = self.shunned.get(fetch.dataset, (0, 0.0))[0]
         if stock.stored is None:
             return None if stock.coming or shunned else MANIFEST
-        return stock.first_to_ask(offered & chunks_of(fetch) & ~shunned)
+        return stock.first_to_ask(offered & chunks_of(fetch) & dealt & ~shunned)
 
     def has_room(self, extra_s: float, now_s: float) -> bool:
         """Asks keep just ahead of what has arrived, and of what the declared rate could have carried."""
@@ -116,6 +120,8 @@ class Inlet:
     def pong(self, pong: Pong, now_s: float) -> None:
         """A ping that queued behind this link's own data must not widen the window, which would lengthen the queue."""
         round_trip_s = max(0.0, min(now_s - pong.ping_s, self._timing.stall_s))
+        # Another of the neighbour's movers must answer before the link would be reported as dead.
+        self.patience_s = self._settings.silence_s / (2 if len(pong.movers) > 1 else 1)
         self.lag_s = min(pong.lag_s, self._timing.most_lag_s)
         if pong.ping_s in self._quiet_pings_s:
             self.round_trip_s = round_trip_s

@@ -9,7 +9,7 @@ import itertools
 
 from duecast.model.chunks import Chunks, from_runs
 from duecast.model.errors import Invalid
-from duecast.model.orders import Pull, rate_at
+from duecast.model.orders import Fetch, Pull, rate_at
 from duecast.model.settings import Settings
 from duecast.mover.core.inlet import LOSS, Inlet
 from duecast.mover.core.instructions import HangUp, Instruction, Send
@@ -38,6 +38,10 @@ class Intake:
         """Work ahead then waits, since it would take the disk's time from bookings that are due."""
         self.lag_s = 0.0
         """How late this mover has lately been in its own work. Bookings are asked for that much sooner."""
+        self.received_bytes = 0
+        self.dealt: dict[str, Chunks] | None = None
+        """All that it may ask for, if the site has other movers."""
+        self.fetches_manifests = True
         self._claims: dict[tuple[str, int], Claim] = {}
         self._serials = itertools.count()
         self._stirred: dict[str, Inlet] = {}
@@ -72,6 +76,7 @@ class Intake:
         inlet = self._heard(neighbour, now_s)
         inlet.fed_s = now_s
         inlet.slot_bytes += size_bytes
+        self.received_bytes += size_bytes
         inlet.meter.piece(size_bytes, sent_s, now_s)
         if (claim := inlet.claims.get(serial)) is None:
             return None
@@ -147,6 +152,15 @@ class Intake:
             self._watch(inlet)
             self._follow_rate(inlet, leader_s)
 
+    def deal(self, dealt: dict[str, Chunks]) -> None:
+        before, self.dealt = self.dealt or {}, dealt
+        for (dataset, chunk), claim in list(self._claims.items()):
+            if chunk != MANIFEST and not dealt.get(dataset, 0) >> chunk & 1:
+                self._cancel(claim)
+        for dataset, chunks in dealt.items():
+            if gained := chunks & ~before.get(dataset, 0):
+                self.wake(dataset, gained)
+
     def lagged(self, late_s: float) -> None:
         self.lag_s = max(self.lag_s, min(2 * late_s, self._timing.most_lag_s))
 
@@ -166,7 +180,7 @@ class Intake:
                 self._send(inlet, inlet.ping(now_s))
             if probe := inlet.probe(slot):
                 self._send(inlet, probe)
-            if inlet.silent_s(now_s) > self._settings.silence_s or inlet.look_into_slowness(now_s):
+            if inlet.silent_s(now_s) > inlet.patience_s or inlet.look_into_slowness(now_s):
                 self._out.append(HangUp(inlet.neighbour))
                 self.disconnected(inlet.neighbour)
 
@@ -184,9 +198,7 @@ class Intake:
     def _ask_next(self, inlet: Inlet, now_s: float) -> bool:
         # The room that lag adds is for due bookings alone, so that they never queue behind much work ahead.
         due_only = self.disk_behind or not inlet.has_room(0.0, now_s)
-        picked = inlet.picker.pick(
-            lambda fetch: inlet.first_available(fetch, self._stocks.get(fetch.dataset)), due_only=due_only
-        )
+        picked = inlet.picker.pick(lambda fetch: self._first_available(inlet, fetch), due_only=due_only)
         if picked is None:
             return False
         stock, chunk = self._stocks[picked[0]], picked[1]
@@ -204,6 +216,11 @@ class Intake:
         stock.coming |= as_chunks(chunk)
         self._send(inlet, Ask(claim.serial, picked[0], chunk, offset))
         return True
+
+    def _first_available(self, inlet: Inlet, fetch: Fetch) -> int | None:
+        dealt = ANY if self.dealt is None else self.dealt.get(fetch.dataset, 0)
+        chunk = inlet.first_available(fetch, self._stocks.get(fetch.dataset), dealt)
+        return chunk if chunk != MANIFEST or self.fetches_manifests else None
 
     def _expire(self, inlet: Inlet, now_s: float) -> None:
         stalled = now_s - inlet.fed_s > self._timing.stall_s
@@ -228,9 +245,9 @@ class Intake:
                 self._cancel(claim)
 
     def _tell_rate(self, inlet: Inlet) -> None:
-        if inlet.told_bps != inlet.rate_bps:
-            inlet.told_bps = inlet.rate_bps
-            self._send(inlet, Pace(inlet.rate_bps))
+        if inlet.told_bps != (whole_bps := inlet.rate_bps * inlet.parts):
+            inlet.told_bps = whole_bps
+            self._send(inlet, Pace(whole_bps))
 
     def _watch(self, inlet: Inlet) -> None:
         wanted = {fetch.dataset for fetch in inlet.pull.fetches} & self._stocks.keys()

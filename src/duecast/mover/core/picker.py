@@ -33,6 +33,11 @@ class Picker:
         heapq.heapify(self.awake)
         self._parked: defaultdict[str, list[_Rank]] = defaultdict(list)
 
+    @property
+    def is_due(self) -> bool:
+        """Whether what was just picked is."""
+        return self.awake[0][0] != _NOT_DUE
+
     def pick(self, first_available: Callable[[Fetch], int | None], *, due_only: bool) -> tuple[str, int] | None:
         while self.awake and not (due_only and self.awake[0][0] == _NOT_DUE):
             fetch = self.fetches[self.awake[0][1]]

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from duecast.model.errors import Invalid
 from duecast.model.orders import Holding, Inventory, Orders, Pull, rate_at
 from duecast.model.settings import Settings
+from duecast.mover.core.callers import Callers
 from duecast.mover.core.instructions import Free, Instruction, Land, LastCall
 from duecast.mover.core.intake import Intake
 from duecast.mover.core.schedule import Schedule
@@ -30,14 +31,6 @@ def _check(orders: Orders) -> None:
             raise Invalid("orders", "a link's rate is missing or out of range")
 
 
-def _pulls(orders: Orders) -> tuple[Pull, ...]:
-    """Only a link that was below its `probe_bps` when the orders were given is probed. A planned step is no loss."""
-    return tuple(
-        pull if pull.probe_bps > rate_at(pull.rates, orders.clock_s) else replace(pull, probe_bps=0)
-        for pull in orders.pulls
-    )
-
-
 class MoverCore:
     def __init__(self, site: str, boot: str, neighbours: dict[str, int], settings: Settings, now_s: float) -> None:
         """`neighbours` has the rate of each link in the topology."""
@@ -48,6 +41,10 @@ class MoverCore:
         self.last_calls: dict[str, LastCall] = {}
         self._out: list[Instruction] = []
         self.intake = Intake(list(neighbours), settings, self.stocks, self._out, now_s)
+        self.callers = Callers(settings)
+        self.movers: tuple[str, ...] = ()
+        """Those of the site that are at work, if it has several. `rank` is this one's place among them."""
+        self.rank = 0
         self._schedule = Schedule(settings, self.intake.inlets, self.stocks, self._out)
         self._fresh = False  # the orders came from a controller, not from the disk
         self._offsets_s: deque[float] = deque(maxlen=8)
@@ -101,7 +98,7 @@ class MoverCore:
         requests = {request for _, request, _ in self._promises}
         self.last_calls = {request: call for request, call in self.last_calls.items() if request in requests}
         self._tidy(orders)
-        self.intake.order(_pulls(orders), self.leader_s(now_s), now_s)
+        self.intake.order(self._pulls(orders), self.leader_s(now_s), now_s)
         self._schedule.update(self.leader_s(now_s))
         return True
 
@@ -115,6 +112,10 @@ class MoverCore:
             return 0
         rates = self.orders.serves.get(neighbour) if self.orders else None
         return rate_at(rates, self.leader_s(now_s)) if rates else self.nominal_bps[neighbour]
+
+    def share(self, neighbour: str, caller: str, now_s: float) -> float:
+        """How much of the link to a neighbour is for the connection of this one of its movers."""
+        return self.callers.share(neighbour, caller, now_s)
 
     def tick(self, now_s: float) -> None:
         """Call every `timing.tick_s`."""
@@ -190,15 +191,24 @@ class MoverCore:
         """Each must be sent. After any that may have been lost, send a full one."""
         datasets = [dataset for dataset, stock in self.stocks.items() if stock.held] if full else sorted(self._changed)
         holdings = {dataset: self._holding(dataset) for dataset in datasets}
-        readings = {name: inlet.take_measurement(now_s) for name, inlet in self.intake.inlets.items()}
-        measured_bps = {name: rate_bps for name, rate_bps in readings.items() if rate_bps is not None}
-        troubles = tuple(self._troubles)
+        measured_bps, troubles = self._measurements(now_s), tuple(self._troubles)
         self._changed.clear()
         self._troubles.clear()
         self._reports += 1
         obeying = self.obeying if self._fresh else (0, 0)
         return Inventory(
             self.site, self._boot, self._reports, full, holdings, free_bytes, date_s, obeying, measured_bps, troubles
+        )
+
+    def _measurements(self, now_s: float) -> dict[str, int]:
+        readings = {name: inlet.take_measurement(now_s) for name, inlet in self.intake.inlets.items()}
+        return {name: rate_bps for name, rate_bps in readings.items() if rate_bps is not None}
+
+    def _pulls(self, orders: Orders) -> tuple[Pull, ...]:
+        """Only a link that was below `probe_bps` when the orders were given is probed: a planned step is no loss."""
+        return tuple(
+            pull if pull.probe_bps > rate_at(pull.rates, orders.clock_s) else replace(pull, probe_bps=0)
+            for pull in orders.pulls
         )
 
     def _holding(self, dataset: str) -> Holding:

@@ -41,7 +41,8 @@ class DiskCopy:
         buckets: "Buckets | None",
     ) -> None:
         self.manifest, self.dataset, self._scratch = manifest, manifest.dataset(), scratch
-        self.folder, self.replica = store / "datasets" / self.dataset.id, store / "replicas" / self.dataset.folder
+        self.folder = store / "datasets" / self.dataset.id
+        self.replica = store.resolve() / "replicas" / self.dataset.folder
         self._retired = False
         self._parts = Parts(self.folder, manifest)
         self._home = Home(self.folder, self.replica, self._parts.listing, manifest, buckets)
@@ -54,11 +55,8 @@ class DiskCopy:
 
     def load(self) -> None:
         self._home.load()
-        saved, whole = (self.folder / "held").read_bytes(), self.dataset.whole
-        in_parts, in_tree = (
-            int.from_bytes(half, "little") for half in (saved[: self._set_bytes], saved[self._set_bytes :])
-        )
-        self._held = in_parts & whole, in_tree & whole if self._home.tree else 0
+        in_parts, in_tree = self._read_held()
+        self._held = in_parts, in_tree if self._home.tree else 0
         sync_path(self.folder / "held")  # the last run may have been killed between writing it and syncing it
         if self.stored.landed:
             self._drop_parts()
@@ -196,7 +194,7 @@ class DiskCopy:
             move_folder(staged, self.replica)
             sync_path(self.replica.parent)
             self._save(0, self.dataset.whole)
-            self._parts.delete_all_but_listing()
+            self._delete_parts()
 
     def _upload(self, url: str) -> None:
         """What the bucket gives back is hashed in full before the replica is marked complete."""
@@ -220,7 +218,7 @@ class DiskCopy:
                 self._home.move_to_replica()
                 self._save(0, whole)
                 self._fingerprint = fingerprint
-                self._parts.delete_all_but_listing()
+                self._delete_parts()
 
     def _read_parts(self, offset: int, size_bytes: int) -> bytes:
         self.check_in_use()
@@ -288,14 +286,22 @@ class DiskCopy:
     def _drop_parts(self) -> None:
         if self._held[0]:
             self._save(0, self._held[1])
+        self._delete_parts()
+
+    def _delete_parts(self) -> None:
         self._parts.delete_all_but_listing()
 
     def _save(self, in_parts: Chunks, in_tree: Chunks) -> None:
-        """In place, which needs no new space. A torn write claims nothing false, and `verify` mends it."""
         self.check_in_use()
-        with opened(self.folder / "held", os.O_WRONLY) as file:
-            write_all(
-                file, in_parts.to_bytes(self._set_bytes, "little") + in_tree.to_bytes(self._set_bytes, "little"), 0
-            )
-            os.fdatasync(file)
+        self._write_held(in_parts.to_bytes(self._set_bytes, "little") + in_tree.to_bytes(self._set_bytes, "little"))
         self._held = in_parts, in_tree
+
+    def _write_held(self, data: bytes) -> None:
+        """In place, which needs no new space. A torn write claims nothing false, and `verify` mends it."""
+        with opened(self.folder / "held", os.O_WRONLY) as file:
+            write_all(file, data, 0)
+            os.fdatasync(file)
+
+    def _read_held(self) -> tuple[Chunks, Chunks]:
+        saved, half, whole = (self.folder / "held").read_bytes(), self._set_bytes, self.dataset.whole
+        return int.from_bytes(saved[:half], "little") & whole, int.from_bytes(saved[half:], "little") & whole

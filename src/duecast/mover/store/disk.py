@@ -4,6 +4,7 @@ datasets/<id>/        see `copy`
 replicas/<folder>/    landed trees, and nothing else
 scrap/                whatever is half made or half deleted; emptied at every start
 removals/             replicas that are still to be deleted from a bucket
+crew/                 only if several movers share the store; see `crew.seat`
 orders                the last orders
 format-1              an empty file, whose name gives the version of all this
 """
@@ -13,7 +14,7 @@ import os
 import shutil
 import threading
 import uuid
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import AbstractContextManager, contextmanager
 from pathlib import Path
 from typing import TYPE_CHECKING
@@ -26,7 +27,7 @@ from duecast.mover.manifest import HASH_BYTES, Manifest, decode_manifest
 from duecast.mover.store.copy import DiskCopy
 from duecast.mover.store.files import DAMAGE, delete_tree, move_folder, opened, replace_file, sync_path, write_all
 from duecast.mover.store.interface import Copy
-from duecast.mover.store.survey import confine, survey
+from duecast.mover.store.survey import Hasher, confine, survey
 from duecast.mover.store.tree import Tree
 
 if TYPE_CHECKING:
@@ -34,10 +35,12 @@ if TYPE_CHECKING:
 
 
 FORMAT = "format-1"
+CREW, ARRIVED = "crew", "arrived"
 
 
 @contextmanager
-def open_store(folder: Path, roots: Sequence[Path], buckets: "Buckets | None" = None) -> Iterator["DiskStore"]:
+def locked(folder: Path, *, shared: bool) -> Iterator[Path]:
+    """Makes the store if need be. A mover that believes itself alone cannot be there at the same time as any other."""
     try:
         # Recovery discards what it cannot read, so it must never see what a later version wrote.
         if others := {path.name for path in folder.glob("format-*")} - {FORMAT}:
@@ -49,26 +52,42 @@ def open_store(folder: Path, roots: Sequence[Path], buckets: "Buckets | None" = 
         sync_path(folder.parent)
     except OSError as error:
         raise Invalid("store", f"cannot use {folder}: {error.strerror}") from None
-    with opened(folder / "lock", os.O_WRONLY | os.O_CREAT) as lock:
+    with opened(folder / "lock", os.O_RDWR | os.O_CREAT) as lock:
         try:
-            fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            fcntl.flock(lock, (fcntl.LOCK_SH if shared else fcntl.LOCK_EX) | fcntl.LOCK_NB)
         except BlockingIOError:
             raise Conflict(f"another mover is using {folder}") from None
+        yield folder.resolve()
+
+
+@contextmanager
+def open_store(folder: Path, roots: Sequence[Path], buckets: "Buckets | None" = None) -> Iterator["DiskStore"]:
+    with locked(folder, shared=False) as real:
+        if (real / CREW).exists():  # a mover on its own does not keep these true, and a later crew would believe them
+            for leftover in *real.glob(f"datasets/*/{ARRIVED}"), real / CREW:
+                delete_tree(leftover)
+                sync_path(leftover.parent)
         try:
-            yield DiskStore(folder.resolve(), roots, buckets)
+            yield DiskStore(real, roots, buckets)
         finally:
             if buckets:
                 buckets.close()
 
 
-def open_site(cluster: Cluster, site: str) -> AbstractContextManager["DiskStore"]:
-    entry, buckets = cluster.sites[site], None
-    if entry.s3:
-        from duecast.mover.store.buckets.shelf import Buckets  # only here, so that other movers never load obstore
+def buckets_of(cluster: Cluster, site: str, may_change: Callable[[], bool] = lambda: True) -> "Buckets | None":
+    if not cluster.sites[site].s3:
+        return None
+    from duecast.mover.store.buckets.shelf import Buckets  # only here, so that other movers never load obstore
 
-        buckets = Buckets(cluster, site)
-    roots = [cluster.resolve(root) for root in entry.roots if not is_bucket_url(root)]
-    return open_store(cluster.resolve(entry.store), roots, buckets)
+    return Buckets(cluster, site, may_change)
+
+
+def roots_of(cluster: Cluster, site: str) -> list[Path]:
+    return [cluster.resolve(root) for root in cluster.sites[site].roots if not is_bucket_url(root)]
+
+
+def open_site(cluster: Cluster, site: str) -> AbstractContextManager["DiskStore"]:
+    return open_store(cluster.resolve(cluster.sites[site].store), roots_of(cluster, site), buckets_of(cluster, site))
 
 
 class DiskStore:
@@ -78,6 +97,7 @@ class DiskStore:
         self._scrap: list[Path] = []
         self._lock = threading.Lock()
         self._closed = threading.Event()
+        self.hasher = Hasher(self._closed)
 
     def recover(self) -> tuple[list[Copy], list[str]]:
         self._scrap = list((self._folder / "scrap").iterdir())
@@ -173,10 +193,10 @@ class DiskStore:
 
     def _survey(self, path: str, name: str | None, chunk_bytes: int, listing: Path) -> Tree:
         if not is_bucket_url(path):
-            return survey(confine(path, self._roots), name, chunk_bytes, listing, self._closed)
+            return survey(confine(path, self._roots), name, chunk_bytes, listing, self.hasher)
         if self._buckets is None:
             raise Invalid("path", f"{path!r} is outside this site's roots (it has none in a bucket)")
-        return self._buckets.survey(path, name, chunk_bytes, listing)
+        return self._buckets.survey(path, name, chunk_bytes, listing, self.hasher)
 
     def _discard(self, path: Path) -> None:
         with self.scratch() as scrap:

@@ -74,6 +74,7 @@ def sync_filesystem(descriptor: int) -> None:
 
 def replace_file(path: Path, data: bytes) -> None:
     draft = path.with_suffix(".new")
+    draft.unlink(missing_ok=True)  # a crew's earlier lead may still have it open
     with opened(draft, os.O_WRONLY | os.O_CREAT | os.O_TRUNC) as file:
         write_all(file, data, 0)
         os.fsync(file)

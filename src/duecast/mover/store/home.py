@@ -46,6 +46,16 @@ class Home:
         if (self._folder / "origin").exists():
             self._open(os.fsdecode((self._folder / "origin").read_bytes()))
 
+    def follow(self) -> None:
+        """Takes in what another mover has noted."""
+        try:
+            origin = os.fsdecode((self._folder / "origin").read_bytes())
+        except FileNotFoundError:
+            self.tree = None
+        else:
+            if self.tree is None or origin != self._origin:
+                self._open(origin)
+
     def reopen(self) -> Tree:
         """Reads the listing afresh."""
         return self._open(self._origin)

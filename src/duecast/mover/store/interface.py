@@ -48,7 +48,8 @@ class Copy(Protocol):
     def read(self, chunk: int, block_bytes: int = BLOCK_BYTES) -> Iterator[bytes]:
         """Yields blocks of at least this size. Raises Damaged in place of the last unless the whole chunk is right."""
 
-    def write(self, chunk: int, offset: int, data: bytes | memoryview) -> None: ...
+    def write(self, chunk: int, offset: int, data: bytes | memoryview) -> None:
+        """In order, and the last bytes of a chunk only once all of it has matched its hash."""
 
     def sync(self) -> None:
         """Makes what was written durable."""

@@ -24,6 +24,30 @@ SEGMENT_BYTES = 1 << 18
 """A file of this size or more is written once, in place. Smaller ones are packed, and written again on landing."""
 
 
+class Hasher:
+    """Hashes the chunks of a tree whose manifest still lacks that."""
+
+    def __init__(self, closed: Event) -> None:
+        self.closed = closed
+
+    def hashed(self, tree: Tree) -> Manifest:
+        return msgspec.structs.replace(tree.manifest, hashes=self.hashes(tree))
+
+    def hashes(self, tree: Tree) -> bytes:
+        return self.hash_range(tree, 0, len(tree.manifest.hashes) // HASH_BYTES)
+
+    def hash_range(self, tree: Tree, first: int, end: int) -> bytes:
+        return b"".join(self._hash_chunk(tree, chunk * tree.manifest.chunk_bytes) for chunk in range(first, end))
+
+    def _hash_chunk(self, tree: Tree, start: int) -> bytes:
+        hasher, end = blake3(), min(start + tree.manifest.chunk_bytes, tree.size_bytes)
+        for offset in range(start, end, tree.block_bytes):
+            if self.closed.is_set():
+                raise Conflict("the mover is stopping")
+            hasher.update(tree.read(offset, min(tree.block_bytes, end - offset)))
+        return hasher.digest()
+
+
 def confine(path: str, roots: Sequence[Path]) -> Path:
     """The real path. Links are followed here and never again, so one that is swapped in later leads nowhere."""
     try:
@@ -37,12 +61,12 @@ def confine(path: str, roots: Sequence[Path]) -> Path:
     return real
 
 
-def survey(path: Path, name: str | None, preferred_chunk_bytes: int, listing: Path, closed: Event) -> FolderTree:
+def survey(path: Path, name: str | None, preferred_chunk_bytes: int, listing: Path, hasher: Hasher) -> FolderTree:
     """Writes the listing. A single file is published as a folder that holds just that file."""
     try:
         top, draft = _list(path, name or name_after(path), preferred_chunk_bytes, listing)
         tree = FolderTree(top, listing, draft)
-        manifest = hashed(tree, closed)
+        manifest = hasher.hashed(tree)
         _settle(tree)
     except Damaged:
         raise Conflict(f"{str(path)!r} changed while it was being published") from None
@@ -111,21 +135,6 @@ def _entry(folder: int, name: bytes, depth: int) -> Entry:
     size_bytes = found.st_size if kind == Kind.PACKED else 0
     mtime_ns = max(-(2**63), min(found.st_mtime_ns, 2**63 - 1))
     return Entry(kind, depth, kept_mode(kind, found.st_mode), mtime_ns, size_bytes, name, target)
-
-
-def hashed(tree: Tree, closed: Event) -> Manifest:
-    return msgspec.structs.replace(tree.manifest, hashes=b"".join(_hash_chunks(tree, closed)))
-
-
-def _hash_chunks(tree: Tree, closed: Event) -> Iterator[bytes]:
-    size_bytes, chunk_bytes = tree.manifest.size_bytes, tree.manifest.chunk_bytes
-    for start in range(0, size_bytes, chunk_bytes):
-        hasher, end = blake3(), min(start + chunk_bytes, size_bytes)
-        for offset in range(start, end, tree.block_bytes):
-            if closed.is_set():
-                raise Conflict("the mover is stopping")
-            hasher.update(tree.read(offset, min(tree.block_bytes, end - offset)))
-        yield hasher.digest()
 
 
 def _sync_if_writable(descriptor: int) -> None:

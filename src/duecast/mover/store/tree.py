@@ -42,7 +42,8 @@ class Tree(ABC):
 
     def __init__(self, location: str, top_names: Names, listing: Path, manifest: Manifest) -> None:
         self.location, self.top_names, self.listing, self.manifest = location, top_names, listing, manifest
-        self._listing_offset = manifest.size_bytes - manifest.listing_bytes
+        self.size_bytes = manifest.size_bytes
+        self._listing_offset = self.size_bytes - manifest.listing_bytes
 
     def read(self, offset: int, size_bytes: int) -> bytes:
         in_files = max(0, min(size_bytes, self._listing_offset - offset))

@@ -51,7 +51,15 @@ def read_credentials(path: Path) -> Credentials:
 
 
 class Bucket:
-    def __init__(self, name: str, entry: S3Entry, credentials: Credentials | None, settings: Settings) -> None:
+    def __init__(
+        self,
+        name: str,
+        entry: S3Entry,
+        credentials: Credentials | None,
+        settings: Settings,
+        may_change: Callable[[], bool],
+    ) -> None:
+        self._may_change = may_change
         access = {"endpoint": entry.endpoint, "region": entry.region}
         access |= msgspec.structs.asdict(credentials) if credentials else {}
 
@@ -112,19 +120,25 @@ class Bucket:
         return data
 
     def write(self, key: str, data: bytes) -> None:
-        self._call(key, lambda: self._slow.put(key, data, use_multipart=False))
+        self._change(key, lambda: self._slow.put(key, data, use_multipart=False))
 
     def write_large(self, key: str, blocks: Iterator[bytes], size_bytes: int) -> None:
         part_bytes = max(PART_BYTES, -(-size_bytes // MAX_PARTS))
         at_once = max(1, UPLOADING_BYTES // part_bytes)
-        self._call(key, lambda: self._slow.put(key, blocks, chunk_size=part_bytes, max_concurrency=at_once))
+        self._change(key, lambda: self._slow.put(key, blocks, chunk_size=part_bytes, max_concurrency=at_once))
 
     def delete(self, key: str) -> None:
         if self.find(key):
-            self._call(key, lambda: self._slow.delete(key))
+            self._change(key, lambda: self._slow.delete(key))
 
     def delete_page(self, page: list[Object]) -> None:
-        self._call(page[0].key, lambda: self._slow.delete([found.key for found in page]))
+        self._change(page[0].key, lambda: self._slow.delete([found.key for found in page]))
+
+    def _change(self, key: str, request: Callable[[], object]) -> None:
+        """A bucket has no fence, so a crew's lead looks at its lease before each request."""
+        if not self._may_change():
+            raise InterruptedError(errno.EINTR, "the mover's lease has run out")
+        self._call(key, request)
 
     def _call(self, key: str, request: Callable[[], _T]) -> _T:
         if failure := self._failure:

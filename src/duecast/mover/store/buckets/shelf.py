@@ -6,6 +6,7 @@ last object is gone. So nothing is ever deleted that this mover did not write, a
 """
 
 import threading
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -18,6 +19,7 @@ from duecast.mover.store.buckets.client import Bucket, read_credentials
 from duecast.mover.store.buckets.survey import survey
 from duecast.mover.store.buckets.tree import BucketReplica, BucketTree, Place, delete_replica
 from duecast.mover.store.files import replace_file, sync_path
+from duecast.mover.store.survey import Hasher
 
 REQUESTS_AT_ONCE = 16
 _NOTE = "uploaded-"
@@ -28,7 +30,8 @@ def _note_for(url: str) -> str:
 
 
 class Buckets:
-    def __init__(self, cluster: Cluster, site: str) -> None:
+    def __init__(self, cluster: Cluster, site: str, may_change: Callable[[], bool]) -> None:
+        self._may_change = may_change
         entry = cluster.sites[site]
         assert entry.s3
         self._entry, self._settings = entry.s3, cluster.settings
@@ -50,14 +53,14 @@ class Buckets:
         """None if the site's replicas are directories."""
         return self._entry.replicas and f"{self._entry.replicas.rstrip('/')}/{folder}"
 
-    def survey(self, url: str, name: str | None, chunk_bytes: int, listing: Path) -> BucketTree:
+    def survey(self, url: str, name: str | None, chunk_bytes: int, listing: Path, hasher: Hasher) -> BucketTree:
         def inside(root: str) -> bool:
             return f"{url}/".startswith(f"{root.rstrip('/')}/")
 
         split_bucket_url(url, "path")
         if not any(map(inside, self._roots)):
             raise Invalid("path", f"{url!r} is outside this site's roots ({', '.join(self._roots) or 'in no bucket'})")
-        return survey(self._place(url), name, chunk_bytes, listing, self._closed)
+        return survey(self._place(url), name, chunk_bytes, listing, hasher)
 
     def claim(self, url: str, folder: Path) -> None:
         """Call before writing there. An earlier removal of the same replica is finished first."""
@@ -104,6 +107,6 @@ class Buckets:
         name, prefix = split_bucket_url(url, "path")
         with self._opening:
             if name not in self._buckets:
-                self._buckets[name] = Bucket(name, self._entry, self._credentials, self._settings)
+                self._buckets[name] = Bucket(name, self._entry, self._credentials, self._settings, self._may_change)
                 self._pools[name] = ThreadPoolExecutor(REQUESTS_AT_ONCE, "request")
         return Place(self._buckets[name], prefix, self._pools[name])

@@ -2,20 +2,19 @@
 
 from collections.abc import Iterator
 from pathlib import Path
-from threading import Event
 
 from duecast.model.errors import Conflict, Invalid
 from duecast.mover.listing import MAX_DEPTH, MAX_NAME_BYTES, Entry, Kind
 from duecast.mover.store.buckets.client import Object
 from duecast.mover.store.buckets.tree import BucketTree, Place
 from duecast.mover.store.interface import Damaged
-from duecast.mover.store.survey import hashed, name_after, write_listing
+from duecast.mover.store.survey import Hasher, name_after, write_listing
 from duecast.mover.store.tree import Names
 
 FOLDER_MODE, FILE_MODE = 0o755, 0o644
 
 
-def survey(place: Place, name: str | None, preferred_chunk_bytes: int, listing: Path, closed: Event) -> BucketTree:
+def survey(place: Place, name: str | None, preferred_chunk_bytes: int, listing: Path, hasher: Hasher) -> BucketTree:
     """A single object is published as a folder that holds just that file."""
     try:
         top, objects = _list(place)
@@ -23,7 +22,7 @@ def survey(place: Place, name: str | None, preferred_chunk_bytes: int, listing: 
             raise Invalid("path", f"there is nothing at {place.url!r}")
         entries = _entries(top, objects)
         draft = write_listing(entries, name or name_after(Path(place.url)), preferred_chunk_bytes, listing)
-        manifest = hashed(BucketTree(top, listing, draft), closed)
+        manifest = hasher.hashed(BucketTree(top, listing, draft))
         if _list(place) != (top, objects):
             raise Damaged
     except Damaged:

@@ -1,0 +1,1 @@
+# Several movers at one site

@@ -1,0 +1,161 @@
+"""Deals a site's chunks to its movers, a few ahead, in the order in which one mover would ask for them.
+
+    free --deal--> dealt --held--> gone
+                     |  nothing has come of it for a while
+                     v
+                 withdrawn --its mover obeys, and is not writing it; or has left--> returned --collected--> free
+
+A chunk is with one mover at a time, and is dealt again only after a look in the store has shown that it is not there.
+"""
+
+from collections import Counter, defaultdict
+from collections.abc import Hashable, Mapping, Sequence
+from dataclasses import dataclass, field
+from functools import partial
+
+from duecast.model.chunks import Chunks, from_runs, span
+from duecast.model.orders import Fetch
+from duecast.model.settings import Settings
+from duecast.mover.core.crew.messages import Report
+from duecast.mover.core.inlet import Inlet
+from duecast.mover.core.picker import ANY, Picker, chunks_of
+from duecast.mover.core.stock import Stock
+from duecast.mover.core.timing import Timing
+from duecast.mover.protocol import MAX_ASKS
+
+
+@dataclass(slots=True)
+class _Deal:
+    member: Hashable
+    link: str
+    size_bytes: int
+    busy_s: float
+    """When it was dealt, or last seen to be under way."""
+    withdrawn_in: int | None = None
+    """The number of the first grant that leaves it out."""
+
+
+@dataclass(slots=True)
+class _Link:
+    picker: Picker = field(default_factory=lambda: Picker((), 0))
+    offered: dict[str, Chunks] = field(default_factory=dict)
+    """As the lead last heard. It outlives the lead's connection, which says nothing about the others'."""
+    resting_s: dict[Hashable, float] = field(default_factory=dict)
+    """Members that got nothing done here, and until when the others get the first try."""
+
+
+class Dealer:
+    def __init__(self, settings: Settings, stocks: dict[str, Stock], inlets: dict[str, Inlet]) -> None:
+        self._timing, self._stocks, self._inlets = Timing(settings), stocks, inlets
+        self._links = {name: _Link() for name in inlets}
+        self._deals: dict[tuple[str, int], _Deal] = {}
+        self._taken: dict[str, Chunks] = {}  # all that is not free
+        self.returned: dict[str, Chunks] = {}
+        """Take these away, collect what the store has of them, and then call `collected`."""
+
+    def dealt(self) -> dict[Hashable, dict[str, Chunks]]:
+        hands: defaultdict[Hashable, dict[str, Chunks]] = defaultdict(dict)
+        for (dataset, chunk), deal in self._deals.items():
+            if deal.withdrawn_in is None:
+                hands[deal.member][dataset] = hands[deal.member].get(dataset, 0) | 1 << chunk
+        return hands
+
+    def hear(self, member: Hashable, report: Report, next_number: int, now_s: float) -> None:
+        busy = {dataset: from_runs(runs) for dataset, runs in report.busy.items()}
+        own = {key: deal for key, deal in self._deals.items() if deal.member == member}
+        under_way = {key for key in own if busy.get(key[0], 0) >> key[1] & 1}
+        working = {own[key].link for key in under_way}
+        for key, deal in own.items():
+            if key in under_way:
+                deal.busy_s = now_s
+            elif deal.withdrawn_in is not None:
+                if report.obeying >= deal.withdrawn_in:
+                    self._return(*key)
+            elif now_s - deal.busy_s > self._timing.stall_s:
+                deal.withdrawn_in = next_number
+                if deal.link not in working:
+                    self._links[deal.link].resting_s[member] = now_s + 2 * self._timing.stall_s
+
+    def leave(self, member: Hashable) -> None:
+        for key, deal in list(self._deals.items()):
+            if deal.member == member:
+                self._return(*key)
+        for link in self._links.values():
+            link.resting_s.pop(member, None)
+
+    def collected(self, dataset: str, chunks: Chunks) -> None:
+        self._free(dataset, chunks)
+        self.wake(dataset, chunks)
+
+    def wake(self, dataset: str, chunks: Chunks) -> None:
+        for link in self._links.values():
+            link.picker.wake(dataset, chunks)
+
+    def deal(
+        self, fetchers: Mapping[str, Sequence[Hashable]], room_bytes: int, current_round: int, now_s: float
+    ) -> None:
+        """`fetchers` has the members that are connected to each neighbour."""
+        for dataset, chunk in list(self._deals):
+            stock = self._stocks.get(dataset)
+            if stock is None or not stock.lacks(chunk):
+                del self._deals[dataset, chunk]
+                self._free(dataset, 1 << chunk)
+        queued_bytes: defaultdict[str, Counter[Hashable]] = defaultdict(Counter)
+        for deal in self._deals.values():
+            queued_bytes[deal.link][deal.member] += deal.size_bytes
+            room_bytes -= deal.size_bytes
+        for name, link in self._links.items():
+            self._follow(link, self._inlets[name], current_round)
+            members = fetchers.get(name, ())
+            members = [member for member in members if link.resting_s.get(member, now_s) <= now_s] or members
+            while members and (size_bytes := self._deal_one(name, members, queued_bytes[name], room_bytes, now_s)):
+                room_bytes -= size_bytes
+
+    def _deal_one(
+        self, name: str, members: Sequence[Hashable], queued_bytes: Counter[Hashable], room_bytes: int, now_s: float
+    ) -> int:
+        """Returns the size of the chunk, or 0 if there is none to deal."""
+        link, inlet, member = self._links[name], self._inlets[name], min(members, key=queued_bytes.__getitem__)
+        place = members.index(member) / len(members)
+        picked = link.picker.pick(partial(self._first_free, link, place), due_only=False)
+        if picked is None or not inlet.rate_bps:
+            return 0
+        dataset = self._stocks[picked[0]].dataset
+        size_bytes = dataset.bytes_in(1 << picked[1])
+        # Twice what a mover keeps asked for, since a chunk counts until it is written. A due booking may go beyond.
+        window_bytes = 2 * inlet.bytes_per_s * (inlet.round_trip_s + self._timing.queue_s)
+        depth_bytes = min(window_bytes, 2 * MAX_ASKS * dataset.chunk_bytes) + dataset.chunk_bytes
+        if queued_bytes[member] >= depth_bytes + link.picker.is_due * dataset.chunk_bytes or size_bytes > room_bytes:
+            return 0
+        self._deals[picked] = _Deal(member, name, size_bytes, now_s)
+        self._taken[dataset.id] = self._taken.get(dataset.id, 0) | 1 << picked[1]
+        queued_bytes[member] += size_bytes
+        return size_bytes
+
+    def _first_free(self, link: _Link, place: float, fetch: Fetch) -> int | None:
+        """Each member works from its own place in a fetch, since writers of one file wait for each other."""
+        stock = self._stocks.get(fetch.dataset)
+        if stock is None or stock.stored is None:
+            return None
+        free = link.offered.get(fetch.dataset, 0) & chunks_of(fetch) & ~self._taken.get(fetch.dataset, 0)
+        start = max(0, fetch.first + int(place * (min(fetch.end, stock.dataset.chunks) - fetch.first)))
+        own = stock.first_to_ask(free & ~span(0, start)) if free else None
+        return stock.first_to_ask(free) if own is None else own
+
+    def _follow(self, link: _Link, inlet: Inlet, current_round: int) -> None:
+        if link.picker.fetches is not inlet.pull.fetches or link.picker.round != current_round:
+            link.picker = Picker(inlet.pull.fetches, current_round)
+            link.offered = {f.dataset: link.offered[f.dataset] for f in inlet.pull.fetches if f.dataset in link.offered}
+        if link.offered != inlet.offered:
+            for dataset, chunks in inlet.offered.items():
+                if chunks != link.offered.get(dataset):
+                    link.picker.wake(dataset, chunks & ~link.offered[dataset] if dataset in link.offered else ANY)
+                    link.offered[dataset] = chunks
+
+    def _return(self, dataset: str, chunk: int) -> None:
+        del self._deals[dataset, chunk]
+        self.returned[dataset] = self.returned.get(dataset, 0) | 1 << chunk
+
+    def _free(self, dataset: str, chunks: Chunks) -> None:
+        if rest := self._taken.pop(dataset, 0) & ~chunks:
+            self._taken[dataset] = rest

@@ -1,0 +1,139 @@
+"""Movers join, leave, crash and freeze at a site that is receiving and forwarding at full rate.
+
+The wires are twice as fast as declared, so nothing but the movers holds the links to their rate.
+"""
+
+import itertools
+import threading
+import time
+from collections import Counter
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from typing import Self
+
+import psutil
+import pytest
+
+from duecast.audit.trees import digest_tree
+from duecast.lab import Lab
+from duecast.lab.network import Arc
+from duecast.model.orders import MoverState
+from tests.cluster.fixtures import RATE_BPS, SETTINGS, Labs, backbone, eventually
+from tests.cluster.witness import MB, events, promise, promised_s, recorded, wait_until_busy
+from tests.programs import needs_namespaces
+
+pytestmark = [pytest.mark.cluster, needs_namespaces()]
+
+ARCS = ("a", "b"), ("b", "c")
+CATCH_UP_S = 0.1 + SETTINGS.round_s / 8
+"""What one mover's pacer may make up for after a delay."""
+WRITING_S = 0.5
+"""A chunk that has its line in the record this long before a fault is durable."""
+
+
+class Counters:
+    """Reads the kernel's byte counters in the background."""
+
+    def __init__(self, lab: Lab) -> None:
+        self._lab, self._stop, self._thread = lab, threading.Event(), threading.Thread(target=self._run)
+        self._samples: list[tuple[float, float, dict[Arc, int]]] = []
+
+    def __enter__(self) -> Self:
+        self._thread.start()
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self._stop.set()
+        self._thread.join()
+
+    def _run(self) -> None:
+        while not self._stop.wait(0.1):
+            before_s, sent = time.monotonic(), self._lab.links.sent_bytes()
+            self._samples.append((before_s, time.monotonic(), sent))
+
+    def most_ahead_s(self, arc: Arc) -> float:
+        """How far the link ever got ahead of its rate, between any two samples."""
+        return max(
+            8 * (later[arc] - earlier[arc]) / RATE_BPS - (end_s - start_s)
+            for (start_s, _, earlier), (_, end_s, later) in itertools.combinations(self._samples, 2)
+        )
+
+
+def crew(lab: Lab, site: str) -> dict[str, MoverState]:
+    return {mover.name: mover for view in lab.client.status().sites if view.name == site for mover in view.movers}
+
+
+def one_that(lab: Lab, site: str, state: str) -> str:
+    return next(mover.name for mover in crew(lab, site).values() if mover.state == state)
+
+
+def wait_until_at_work(lab: Lab, name: str) -> None:
+    """It is in the crew, and payload is coming in through it."""
+    site = lab.names.host(name)
+
+    def received_bytes() -> int:
+        return mover.received_bytes if (mover := crew(lab, site).get(name)) else 0
+
+    before_bytes = received_bytes()
+    eventually(lambda: received_bytes() not in (0, before_bytes), 20, f"{name} fetching")
+
+
+@contextmanager
+def hit(lab: Lab, name: str, fault: Callable[[str], None], times_s: list[float]) -> Iterator[None]:
+    """The links are full before it, and again without the mover."""
+    site = lab.names.host(name)
+    wait_until_busy(lab, *ARCS)
+    times_s.append(time.time())
+    fault(name)
+    eventually(lambda: (mover := crew(lab, site).get(name)) and mover.state == "away", 20, f"{name} being missed")
+    wait_until_busy(lab, *ARCS)
+    assert not lab.daemons.running(name) or psutil.Process(lab.daemons.pid(name)).status() == psutil.STATUS_STOPPED
+    yield
+    eventually(lambda: (mover := crew(lab, site).get(name)) and mover.state != "away", 20, f"{name} coming back")
+
+
+def test_no_promise_is_broken_no_link_overfilled_and_nothing_durable_fetched_again(labs: Labs) -> None:
+    lab = labs.make(backbone("a-b b-c"), movers={"a": 2, "b": 3}, controllers=1, members=1)
+    for arc in ARCS:
+        lab.links.reshape(*arc, 2 * RATE_BPS)
+    daemons, faults_s = lab.daemons, list[float]()
+    for name in set(lab.names.daemons) - {"b.3"}:
+        daemons.start(name)
+    lab.wait_ready()
+
+    with Counters(lab) as counters:
+        view = promise(lab, "a", "bc", 45 * MB, 100)
+        wait_until_busy(lab, *ARCS)
+        daemons.start("b.3")
+        wait_until_at_work(lab, "b.3")
+        for site, role, fault, undo in (
+            ("b", "follows", daemons.terminate, daemons.start),
+            ("b", "follows", daemons.kill, daemons.start),
+            ("b", "follows", daemons.freeze, daemons.wake),
+            ("b", "leads", daemons.kill, daemons.start),
+            ("b", "leads", daemons.freeze, daemons.wake),
+            ("a", "follows", daemons.freeze, daemons.wake),
+            ("a", "leads", daemons.freeze, daemons.wake),
+        ):
+            name = one_that(lab, site, role)
+            if site == "b":
+                wait_until_at_work(lab, name)
+            with hit(lab, name, fault, faults_s):
+                undo(name)
+        assert not recorded(lab, "b", "complete"), "the last fault came too late"
+        ended = lab.client.wait(view, promised_s(view) - time.time() + 10, stop_on_miss=False)
+
+    assert (ended.state, ended.promised) == ("complete", view.promised)
+    assert not events(lab, "will_miss")
+    assert [counters.most_ahead_s(arc) < CATCH_UP_S for arc in ARCS] == [True, True]
+    original = digest_tree(lab.layout.root("a") / view.dataset.name)
+    for site in "bc":
+        assert digest_tree(lab.layout.replica(site, view.dataset)) == original
+        assert recorded(lab, site, "complete")[0]["t"] <= promised_s(view)
+        transfers = recorded(lab, site, "transfer")
+        fetched = Counter(line["chunk"] for line in transfers)
+        assert sorted(fetched) == list(range(view.dataset.chunks))
+        for chunk in (chunk for chunk, times in fetched.items() if times > 1):
+            first_s = min(line["t"] for line in transfers if line["chunk"] == chunk)
+            assert site == "b"
+            assert any(abs(fault_s - first_s) < WRITING_S for fault_s in faults_s), f"chunk {chunk} came again"
