@@ -17,6 +17,8 @@ from duecast.model.orders import Orders
 
 GATHER_S = 0.02
 """How long changes that nobody waits for are gathered, so that 1,000 movers do not cause a write each."""
+RECENT_S = 10.0
+"""How long a slow commit is remembered."""
 
 
 class Commits:
@@ -28,8 +30,14 @@ class Commits:
         self._own_changes: dict[str, bytes | None] = {}
         self._touched, self._awaited, self._news = asyncio.Event(), asyncio.Event(), asyncio.Event()
         self._replanned = self._stopped = False
+        self._slowest_s = self._slowest_at_s = 0.0
         self.first_event = self.newest_event = 0
         """The numbers of those saved in this term."""
+
+    @property
+    def delay_s(self) -> float:
+        """How long news may take to get out just now: it waits for the commit under way, and then for its own."""
+        return 2 * self._slowest_s if time.monotonic() - self._slowest_at_s < RECENT_S else 0.0
 
     def touch(self, *, replanned: bool = False) -> None:
         """The core may have something to drain."""
@@ -76,7 +84,10 @@ class Commits:
         if changes := output.changes | own_changes:
             began_s = time.monotonic()
             await self._term.commit(changes)
-            self._metrics.committed(time.monotonic() - began_s, sum(len(value or b"") for value in changes.values()))
+            took_s = time.monotonic() - began_s
+            self._metrics.committed(took_s, sum(len(value or b"") for value in changes.values()))
+            if 2 * took_s > self.delay_s:
+                self._slowest_s, self._slowest_at_s = took_s, began_s + took_s
         _reach(("orders-saved", ordering), ("answer-saved", answering))
         if not self._term.holds():  # without this, a woken ex-leader would answer reads from its old state
             await self._term.commit({})

@@ -98,7 +98,7 @@ class Leadership:
             while True:
                 await asyncio.sleep(timing.tick_s(self.cluster.settings))
                 self.clock.steer()
-                core.tick(self.clock.now_s())
+                core.tick(self.clock.now_s(), self.commits.delay_s)
                 self.decider.look_for_work()
         finally:
             self.commits.stop()

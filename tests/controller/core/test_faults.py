@@ -314,3 +314,16 @@ def test_there_is_no_doubt_about_a_lost_copy_or_a_declared_loss() -> None:
     assert stage.states(lost) == {"b": "will_miss"}
     stage.declare("a-c", 0, failure=True)
     assert stage.states(declared) == {"c": "will_miss"}
+
+
+def test_a_slow_ledger_brings_the_last_call_forward_for_a_site_that_lacks_chunks() -> None:
+    stage = Stage("a-b a-c")
+    view = stage.promise("a", "b c", 10, 60)
+    stage.verify("c", view.dataset, view.dataset.whole)
+    for wait_s, delay_s, warned in (50, 100, []), (2, 1, []), (0, 3, ["b"]):
+        stage.wait(wait_s)
+        stage.core.tick(stage.now_s, delay_s)
+        stage.wait(0)
+        assert [event.site for event in stage.told("will_miss")] == warned
+    stage.declare("a-c", None)  # a replan, which must not take the warning back
+    assert stage.states(view) == {"b": "will_miss", "c": "on_track"}

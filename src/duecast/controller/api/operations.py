@@ -1,10 +1,11 @@
 """Every operation of the API. The routes, the roles and the OpenAPI document are all made from this table."""
 
 import asyncio
+import math
 import uuid
 from bisect import bisect_left
-from collections.abc import Awaitable, Callable
-from contextlib import suppress
+from collections.abc import AsyncIterator, Awaitable, Callable
+from contextlib import asynccontextmanager, suppress
 from functools import partial
 from typing import Annotated, Literal
 
@@ -85,19 +86,46 @@ def _cancel(core: Core, call: Call, now_s: float) -> api.RequestView:
     return core.cancel(view.id, call.caller, now_s)
 
 
+@asynccontextmanager
+async def _as_one_decision() -> AsyncIterator[None]:
+    """A call that takes several turns has no more time than one that takes one."""
+    try:
+        async with asyncio.timeout(timing.DECISION_S):
+            yield
+    except TimeoutError:
+        raise Unavailable("it was not confirmed in time; the outcome is unknown") from None
+
+
+async def _get_request(leadership: Leadership, call: Call) -> bytes:
+    """An answer waits for the ledger. If its last call passes meanwhile it would hide a miss, so it is made again."""
+    last_call_s = leadership.cluster.settings.last_call_s
+
+    def look(core: Core, now_s: float) -> tuple[bytes, float]:
+        view = core.request(call.path["id"], now_s)
+        unwarned = any(each.state in ("on_track", "at_risk") for each in view.destinations)
+        return msgspec.json.encode(view), (view.promised or view.deadline).timestamp() if unwarned else math.inf
+
+    def look_again(core: Core, now_s: float) -> tuple[bytes, float]:
+        core.tick(now_s)
+        return look(core, now_s)
+
+    async with _as_one_decision():
+        answer, promised_s = await leadership.decider.ask(call.token.name, look)
+        if promised_s - last_call_s <= leadership.clock.now_s():
+            answer, _ = await leadership.decider.ask(call.token.name, look_again)
+    return answer
+
+
 async def _declare(leadership: Leadership, call: Call) -> bytes:
     """A lower rate is answered once it is in force: its orders would die with a leader that failed just now."""
     declare = _decided_once(lambda core, call, now_s: core.declare(call.given, call.caller, now_s))
     unconfirmed = partial(
         leadership.decider.ask, call.token.name, lambda core, now_s: core.awaits_confirmation(call.given, now_s)
     )
-    try:
-        async with asyncio.timeout(timing.DECISION_S):
-            answer = await declare(leadership, call)
-            while msgspec.json.decode(answer, type=api.CapacityAnswer).applied and await unconfirmed():
-                await asyncio.sleep(_CONFIRM_STEP_S)
-    except TimeoutError:
-        raise Unavailable("no mover has confirmed the change yet; the outcome is unknown") from None
+    async with _as_one_decision():
+        answer = await declare(leadership, call)
+        while msgspec.json.decode(answer, type=api.CapacityAnswer).applied and await unconfirmed():
+            await asyncio.sleep(_CONFIRM_STEP_S)
     return answer
 
 
@@ -148,7 +176,7 @@ OPERATIONS = (
     ),
     Operation(
         "get_request", "GET", "/v1/requests/{id}", "viewer", "Show a request and each of its destinations.",
-        _decided(lambda core, call, now_s: core.request(call.path["id"], now_s)),
+        _get_request,
         api.RequestView,
     ),
     Operation(

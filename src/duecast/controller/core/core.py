@@ -163,13 +163,15 @@ class Core:
             self._replanner.note_fault(change.holdings if change.lost else ())
         return True
 
-    def tick(self, now_s: float) -> None:
+    def tick(self, now_s: float, delay_s: float = 0.0) -> None:
+        """`delay_s` is how long it may take until users hear what is decided now."""
         self.planner.advance(now_s)
         if self._sites.find_silent(now_s):
             self._requests.doubt.begin(now_s)
             self._replanner.note_fault()
         self._links.check_confirmations(now_s)
         self._requests.end_doubts(now_s)
+        self._requests.call_early(now_s, delay_s)
         self._requests.last_call(now_s)
 
     def work(self, now_s: float) -> bool:

@@ -20,6 +20,8 @@ from duecast.planner.repair import Outcome
 
 MOST_ENDED = 100_000
 """Requests that are remembered after their end, however young."""
+MOST_EARLY = 0.8
+"""Of `last_call_s`. Even an early call comes after the last booking has ended, and its chunks have been reported."""
 
 
 class Requests:
@@ -172,7 +174,7 @@ class Requests:
                     self._warn(record, site, f"site {names[site]} is down" if site in down else promise.cause, now_s)
             elif (
                 names[site] in record.warned
-                and now_s < record.due_s - self._planner.settings.last_call_s
+                and now_s < record.due_s - self._planner.settings.round_s
                 and site not in down
             ):
                 del record.warned[names[site]]
@@ -200,6 +202,17 @@ class Requests:
         while self._last_calls and self._last_calls[0][1] not in self._planner.promises:
             heapq.heappop(self._last_calls)
         return self._last_calls[0][0] if self._last_calls else float("inf")
+
+    def call_early(self, now_s: float, delay_s: float) -> None:
+        """A slow ledger would hold the last call back until after the promise. So sites that lack chunks get it now."""
+        until_s = now_s + min(delay_s, MOST_EARLY * self._planner.settings.last_call_s)
+        if self._sites.awaited or not delay_s or until_s < self.next_last_call_s:
+            return
+        for id_ in sorted(id_ for at_s, id_ in self._last_calls if at_s <= until_s and id_ in self._planner.promises):
+            promise = self._planner.promises[id_]
+            for site in sorted(promise.destinations):
+                if self._planner.holdings[promise.dataset.id].get(site) != promise.dataset.whole:
+                    self._warn(self.by_id[id_], site, why_not_landed(self._planner, promise, site), now_s)
 
     def last_call(self, now_s: float) -> None:
         """Whatever is not complete by now is reported, so a fault in the last seconds cannot make a silent miss."""

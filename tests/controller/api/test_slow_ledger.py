@@ -1,0 +1,41 @@
+"""The shell around a real core, with a ledger whose commits take as long as the test says."""
+
+import asyncio
+from collections.abc import Mapping
+from types import SimpleNamespace
+from typing import Any
+
+import msgspec
+
+from duecast.controller.api.operations import OPERATIONS
+from duecast.controller.commits import Commits
+from duecast.controller.decider import Decider
+from duecast.controller.metrics import Metrics
+from duecast.model.api import RequestView
+from tests.controller.core.stage import Stage
+
+
+async def test_a_read_that_is_held_up_past_the_last_call_shows_the_miss() -> None:
+    stage = Stage("a-b")
+    view = stage.promise("a", "b", 10, 60)
+    stage.wait(54)
+
+    async def commit(changes: Mapping[str, bytes | None]) -> None:
+        await asyncio.sleep(0.1)
+        stage.now_s += 2
+
+    term: Any = SimpleNamespace(commit=commit, holds=lambda: True)
+    clock: Any = SimpleNamespace(now_s=lambda: stage.now_s)
+    commits = Commits(term, clock, metrics := Metrics(), lambda _: None)
+    decider = Decider(clock, commits, metrics)
+    leadership: Any = SimpleNamespace(cluster=stage, clock=clock, decider=decider)
+    call: Any = SimpleNamespace(path={"id": view.id}, token=SimpleNamespace(name="viewer"))
+    commits.save("anything", b"")
+    async with asyncio.TaskGroup() as tasks:
+        loops = [tasks.create_task(each.run(stage.core)) for each in (decider, commits)]
+        answer = await next(each for each in OPERATIONS if each.name == "get_request").handle(leadership, call)
+        for loop in loops:
+            loop.cancel()
+    assert answer
+    assert [each.state for each in msgspec.json.decode(answer, type=RequestView).destinations] == ["will_miss"]
+    assert commits.delay_s > 0.19
