@@ -327,3 +327,18 @@ def test_a_slow_ledger_brings_the_last_call_forward_for_a_site_that_lacks_chunks
         assert [event.site for event in stage.told("will_miss")] == warned
     stage.declare("a-c", None)  # a replan, which must not take the warning back
     assert stage.states(view) == {"b": "will_miss", "c": "on_track"}
+
+
+@pytest.mark.parametrize("lapse", ["none", "quiet", "restarted"])
+def test_no_proof_claims_chunks_that_a_site_may_hold_unknown_to_the_planner(lapse: str) -> None:
+    stage = Stage("a-b")
+    earlier = stage.promise("a", "b", 700, 120)
+    stage.verify("b", earlier.dataset, span(0, 10))
+    if lapse == "restarted":
+        del stage.orders["b"]
+        stage.report("b")
+    stage.silent = set() if lapse == "none" else {"b"}
+    stage.wait(3 if lapse == "quiet" else 0)
+    refusal = stage.ask("a", "b", 300, 120).refusal
+    assert refusal
+    assert bool(refusal.proof) == (lapse == "none")

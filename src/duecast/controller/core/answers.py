@@ -8,6 +8,7 @@ from typing import NamedTuple
 import msgspec
 
 from duecast.controller.core.capacity import Capacity
+from duecast.controller.core.sites import Sites
 from duecast.controller.core.terms import Finish
 from duecast.model.api import Claim, Offer, Proof, Refusal
 from duecast.model.dataset import Dataset
@@ -33,8 +34,8 @@ class Ask(NamedTuple):
 
 
 class Answers:
-    def __init__(self, planner: Planner, capacity: Capacity) -> None:
-        self._planner, self._capacity, self._names = planner, capacity, planner.backbone.names
+    def __init__(self, planner: Planner, capacity: Capacity, sites: Sites) -> None:
+        self._planner, self._capacity, self._sites, self._names = planner, capacity, sites, planner.backbone.names
         self._offers: OrderedDict[tuple[int, frozenset[int], int], Plan] = OrderedDict()
 
     def answer(self, ask: Ask, *, dry_run: bool, claimed_round: int = 0) -> float | Refusal:
@@ -97,8 +98,7 @@ class Answers:
             return Refusal("too_soon", f"nothing can be planned, sent and verified by {format_time(deadline_s)}")
         cuts = narrow_cuts(planner, promise, planner.window(promise.end_round), promise.dataset.whole)
         proof = prove(planner, promise, cuts)
-        if proof and any(map(self._capacity.is_impaired, proof.cut.links.tolist())):
-            proof = None  # a fault may end at any moment, and nobody outside could check what movers measured
+        proof = proof if proof and self._is_firm(proof) else None
         if not cuts:
             return Refusal(
                 "no_plan_found", f"no plan was found that reaches every destination by {format_time(deadline_s)}"
@@ -112,6 +112,11 @@ class Answers:
         if proof:
             return Refusal("does_not_fit", reason, bottleneck, self._as_proof(proof))
         return Refusal("no_plan_found", f"no plan was found: as things are booked, {reason}", bottleneck)
+
+    def _is_firm(self, proof: CutProof) -> bool:
+        """It rests on no fault, which may end at any moment, and claims no chunk that may have arrived unreported."""
+        current = not proof.claims or all(map(self._sites.is_current, proof.cut.inside))
+        return current and not any(map(self._capacity.is_impaired, proof.cut.links.tolist()))
 
     def _describe(self, cut: Cut) -> str:
         """By the smaller side of the cut."""

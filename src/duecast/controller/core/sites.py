@@ -156,6 +156,12 @@ class Sites:
         if state.free_bytes is not None:
             self._planner.space_bytes[site] = state.free_bytes - state.unpacking_bytes
 
+    def is_current(self, site: int) -> bool:
+        """Whether the planner knows all that it holds: it has not fallen quiet, nor just restarted."""
+        state = self._states[site]
+        quiet = state.heard_s < self._checked_s - 2 * self._planner.settings.heartbeat_s
+        return not quiet and not any(dataset in self.pinned for dataset in state.loose)
+
     def find_silent(self, now_s: float) -> list[int]:
         """Mark the sites that have fallen silent as down, and return them."""
         settings = self._planner.settings
