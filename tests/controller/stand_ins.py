@@ -24,8 +24,9 @@ from duecast.lab.records import append_line
 from duecast.model import chunks
 from duecast.model.api import Publication
 from duecast.model.dataset import Dataset, chunk_bytes_for
-from duecast.model.orders import Fetch, Holding, Inventory, Orders
+from duecast.model.orders import INVITATION, KNOCK, Fetch, Holding, Inventory, Orders
 from duecast.mover.control import pause_s
+from duecast.mover.dialer import cut, first_to_end
 from duecast.net import tls
 
 
@@ -41,8 +42,6 @@ class StandIn:
         self._promises: dict[str, tuple[str, ...]] = {}
         self._numbers = itertools.count()
         self._socket: aiohttp.ClientWebSocketResponse | None = None
-        self._no_leader = asyncio.Event()
-        self._no_leader.set()
 
     async def run(self) -> None:
         folder, site = self._cluster.certificates, self._site
@@ -54,30 +53,37 @@ class StandIn:
         await asyncio.gather(*(self._call(entry.address, context) for entry in self._cluster.file.controllers))
 
     async def _call(self, address: str, context: ssl.SSLContext) -> None:
-        """As a mover does, it calls every controller at once while it has no leader."""
-        while await self._no_leader.wait():
+        """As a mover does, it waits at every controller, and reports to the one that invited it last."""
+        settings, url = self._cluster.settings, f"wss://{address}/v1/mover?wait"
+        while True:
             with suppress(aiohttp.ClientError, OSError):
-                async with asyncio.timeout(5) as patience:
-                    socket = await self._session.ws_connect(f"wss://{address}/v1/mover", ssl=context, max_msg_size=0)
-                    if self._no_leader.is_set():
-                        self._no_leader.clear()
-                        try:
-                            await self._converse(socket, patience)
-                        finally:
-                            self._no_leader.set()
-            await asyncio.sleep(pause_s(self._cluster.settings, len(self._cluster.sites)))
+                async with asyncio.timeout(5):
+                    socket = await self._session.ws_connect(url, ssl=context, max_msg_size=0)
+                try:
+                    await first_to_end(self._knock(socket), self._listen(socket))
+                finally:
+                    await cut(socket)
+            await asyncio.sleep(pause_s(settings, len(self._cluster.sites)))
 
-    async def _converse(self, socket: aiohttp.ClientWebSocketResponse, patience: asyncio.Timeout) -> None:
-        """Answers each frame with a report: the leader sends one every heartbeat."""
-        await self._report(socket, full=True)
-        self._socket = socket
-        patience.reschedule(asyncio.get_running_loop().time() + 2)
+    async def _knock(self, socket: aiohttp.ClientWebSocketResponse) -> None:
+        while True:
+            if socket is not self._socket:
+                await socket.send_str(KNOCK)
+            await asyncio.sleep(self._cluster.settings.silence_s)
+
+    async def _listen(self, socket: aiohttp.ClientWebSocketResponse) -> None:
+        """Answers each frame with a report: the leader sends one every beat."""
         async for message in socket:
-            patience.reschedule(asyncio.get_running_loop().time() + 2)
+            if message.data == KNOCK or (message.data == INVITATION and socket is self._socket):
+                continue
+            if message.data == INVITATION:
+                self._socket = socket
+            elif socket is not self._socket:
+                return
             self._carry_out()
             if message.type is aiohttp.WSMsgType.BINARY:
                 self._obey(msgspec.msgpack.decode(message.data, type=Orders))
-            await self._report(socket, full=False)
+            await self._report(socket, full=message.data == INVITATION)
 
     def _obey(self, orders: Orders) -> None:
         self._orders = orders

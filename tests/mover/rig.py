@@ -17,7 +17,7 @@ from aiohttp import ClientSession, web
 from duecast.config import Cluster, ClusterFile
 from duecast.model.chunks import Chunks, from_runs
 from duecast.model.dataset import Dataset
-from duecast.model.orders import Duty, Fetch, Holding, Inventory, Orders, Pull, Rates
+from duecast.model.orders import INVITATION, KNOCK, Duty, Fetch, Holding, Inventory, Orders, Pull, Rates
 from duecast.mover.daemon import run_mover
 from duecast.net import certificates, tls
 
@@ -207,6 +207,9 @@ class Rig:
         connection = self._sockets[site] = web.WebSocketResponse()
         await connection.prepare(request)
         async for frame in connection:
+            if frame.data == KNOCK:
+                await connection.send_str(INVITATION)
+                continue
             inventory = msgspec.msgpack.decode(frame.data, type=Inventory)
             self.holdings[site] = ({} if inventory.full else self.holdings[site]) | inventory.holdings
             self.inventories[site].append(inventory)

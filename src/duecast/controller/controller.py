@@ -5,7 +5,6 @@ import logging
 import math
 import time
 from collections import deque
-from contextlib import suppress
 
 from duecast.config import Cluster
 from duecast.controller import collector, timing
@@ -13,6 +12,7 @@ from duecast.controller.clock import ClockAhead, ClusterClock
 from duecast.controller.credentials import Credentials
 from duecast.controller.errors import Failed
 from duecast.controller.leadership import Leadership
+from duecast.controller.lobby import Lobby
 from duecast.controller.metrics import Metrics
 from duecast.controller.peers import Peers
 from duecast.controller.standing import CutOff, Standing
@@ -32,8 +32,9 @@ class Controller:
         self.clock = ClusterClock(len(cluster.sites))
         self.metrics = Metrics()
         self.standing = Standing(cluster, name, peers, self.clock)
+        self.lobby = Lobby(timing.hang_up_s(cluster.settings), lambda: bool(self.leadership), self.standing.turned_away)
         self.warm = False
-        self._ledger, self._elected = ledger, asyncio.Event()
+        self._ledger = ledger
         self._leadership: Leadership | None = None
 
     @property
@@ -49,14 +50,6 @@ class Controller:
         leader = self._ledger.leader
         return leader if leader != self.name and leader in self.cluster.controllers else None
 
-    async def leadership_soon(self) -> Leadership | None:
-        """Keeps a mover waiting a little. Its next call would cost a TLS handshake, just when we need to campaign."""
-        if self.leadership is None:
-            with suppress(TimeoutError):
-                async with asyncio.timeout(timing.knock_s(self.cluster.settings)):
-                    await self._elected.wait()
-        return self.leadership
-
     def reload(self) -> None:
         if self.credentials.reload():
             self._ledger.reload_certificates()
@@ -69,8 +62,7 @@ class Controller:
             self.metrics.terms.inc()
             try:
                 self._leadership = Leadership(self.cluster, self.name, term, self.clock, self.peers, self.metrics)
-                self._elected.set()
-                await self._leadership.run(self.standing)
+                await self._leadership.run(self.standing, self.lobby)
             except* (Deposed, ClockAhead, CutOff) as causes:
                 log.warning("term %d is over: %s", term.number, causes.exceptions[0])
             except* Invalid as causes:  # the cluster file is at odds with the ledger
@@ -81,7 +73,6 @@ class Controller:
                 log.exception("term %d ended in a bug", term.number)
             finally:
                 self._leadership = None
-                self._elected.clear()
                 await term.resign()
             await asyncio.sleep(REST_S)
             collector.sweep()

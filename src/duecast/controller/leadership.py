@@ -12,6 +12,7 @@ from duecast.controller.commits import Commits
 from duecast.controller.core import Core
 from duecast.controller.decider import Decider
 from duecast.controller.jobs import Jobs
+from duecast.controller.lobby import Lobby
 from duecast.controller.metrics import Metrics
 from duecast.controller.movers import Movers
 from duecast.controller.peers import Peers
@@ -31,7 +32,7 @@ class Leadership:
     ) -> None:
         self.cluster, self.name, self.term, self.clock, self.peers = cluster, name, term, clock, peers
         self._tasks, self._metrics = asyncio.TaskGroup(), metrics
-        self.movers = Movers(term, cluster.settings, clock, metrics, self._report)
+        self.movers = Movers(term, cluster, clock, metrics, self._report)
         self.commits = Commits(term, clock, metrics, self.movers.send)
         self.decider = Decider(clock, self.commits, metrics)
         self.receipts = Receipts(term.saved, self.commits.save)
@@ -47,13 +48,14 @@ class Leadership:
         """The clock is set and the ledger is read."""
         return self._core is not None
 
-    async def run(self, standing: Standing) -> None:
+    async def run(self, standing: Standing, lobby: Lobby) -> None:
         """Ends only by raising, with a group of the causes."""
         self.clock.open_vote()
         async with self._tasks as tasks:
             try:
                 self.serving = True
                 tasks.create_task(self._watch_lease())
+                tasks.create_task(lobby.invite())
                 tasks.create_task(self._metrics.tell_load(self.cluster.settings.slot_s))
                 core = await self._take_over()
                 for loop in self.decider.run(core), self.commits.run(core), self._tick(core):

@@ -9,18 +9,18 @@ from dataclasses import dataclass, field
 import msgspec
 from aiohttp import WSMsgType, web
 
-from duecast.controller import crash_points
+from duecast.config import Cluster
+from duecast.controller import crash_points, timing
 from duecast.controller.clock import ClusterClock
 from duecast.controller.metrics import Metrics
 from duecast.ledger import Term
 from duecast.model.orders import Inventory, Orders
-from duecast.model.settings import Settings
 from duecast.net import tls
 
 log = logging.getLogger(__name__)
 
-MAX_INVENTORY_BYTES = 32 << 20
 FRESH_BEATS = 4
+LOOKS_PER_BEAT = 4
 _decode_inventory = msgspec.msgpack.Decoder(Inventory).decode
 
 
@@ -30,6 +30,7 @@ class _Line:
 
     transport: asyncio.Transport
     heard_s: float = 0.0
+    looks_to_beat: int = 0
     orders: Orders | None = None
     wake: asyncio.Event = field(default_factory=asyncio.Event)
 
@@ -38,13 +39,14 @@ class Movers:
     def __init__(
         self,
         term: Term,
-        settings: Settings,
+        cluster: Cluster,
         clock: ClusterClock,
         metrics: Metrics,
         report: Callable[[Inventory], Awaitable[bool]],
     ) -> None:
-        self._term, self._settings, self._clock, self._report = term, settings, clock, report
-        self._metrics = metrics
+        self._term, self._clock, self._metrics, self._report = term, clock, metrics, report
+        self._beat_s = cluster.settings.beat_s(len(cluster.sites))
+        self._hang_up_s = timing.hang_up_s(cluster.settings)
         self._lines: dict[str, _Line] = {}
         self._unsent = 0
         self._closed = False
@@ -57,7 +59,7 @@ class Movers:
 
     def heard(self) -> set[str]:
         """Those that have spoken just now. A connection that a partition has cut stays open for much longer."""
-        since_s = time.monotonic() - FRESH_BEATS * self._settings.heartbeat_s
+        since_s = time.monotonic() - FRESH_BEATS * self._beat_s
         return {site for site, line in self._lines.items() if line.heard_s > since_s}
 
     def send(self, orders: Mapping[str, Orders]) -> None:
@@ -69,49 +71,45 @@ class Movers:
             line.wake.set()
 
     async def beat(self) -> None:
-        """One timer for all the lines."""
+        """One timer for all the lines. Orders count as a beat, since they carry the time too."""
+        looked_s = time.monotonic()
         while True:
-            for line in self._lines.values():
-                line.wake.set()
-            await asyncio.sleep(self._settings.heartbeat_s)
+            since_s = looked_s - self._hang_up_s  # by the look before, or a pause of our own would drop them all
+            looked_s = time.monotonic()
+            for site, line in self._lines.items():
+                line.looks_to_beat -= 1
+                if line.heard_s < since_s and not line.transport.is_closing():
+                    log.warning("dropped the connection of %s: it is silent", site, extra={"site": site})
+                    tls.abort(line.transport)
+                elif line.looks_to_beat <= 0:
+                    line.wake.set()
+            await asyncio.sleep(self._beat_s / LOOKS_PER_BEAT)
 
     def close(self) -> None:
         self._closed = True
         for line in self._lines.values():
             tls.abort(line.transport)
 
-    async def serve(self, site: str, request: web.Request) -> web.StreamResponse:
-        socket = web.WebSocketResponse(compress=False, max_msg_size=MAX_INVENTORY_BYTES, timeout=0)
-        try:
-            await socket.prepare(request)
-        except ConnectionError:  # it hung up while we kept it waiting
-            return web.Response(status=400)
-        if self._closed or request.transport is None:
-            return socket
-        line = _Line(request.transport)
+    async def serve(self, site: str, socket: web.WebSocketResponse, transport: asyncio.Transport, first: bytes) -> None:
+        """`first` is the inventory with which the mover has left the lobby."""
+        if self._closed:
+            return
+        line = _Line(transport)
         try:
             async with asyncio.TaskGroup() as tasks:
                 speaking = tasks.create_task(self._speak(line, socket))
-                if complaint := await self._listen(site, line, socket):
+                if complaint := await self._listen(site, line, socket, first):
                     log.warning("dropped the connection of %s: %s", site, complaint, extra={"site": site})
                 speaking.cancel()
         finally:
-            tls.abort(line.transport)  # a closing handshake could wait for ever on a frozen mover
             if self._lines.get(site) is line:
                 del self._lines[site]
-        return socket
 
-    async def _listen(self, site: str, line: _Line, socket: web.WebSocketResponse) -> str | None:
-        while True:
+    async def _listen(self, site: str, line: _Line, socket: web.WebSocketResponse, data: bytes) -> str | None:
+        while not line.transport.is_closing():
+            self._metrics.from_movers.inc(len(data))
             try:
-                message = await socket.receive(timeout=3 * self._settings.silence_s)
-            except TimeoutError:
-                return "it is silent"
-            if message.type is not WSMsgType.BINARY or line.transport.is_closing():
-                return None
-            self._metrics.from_movers.inc(len(message.data))
-            try:
-                inventory = _decode_inventory(message.data)
+                inventory = _decode_inventory(data)
             except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
                 return f"that was no inventory ({error})"
             if inventory.site != site:
@@ -120,6 +118,12 @@ class Movers:
             if not await self._report(inventory):
                 return "its inventory could not be used, so it must send a full one"
             await asyncio.sleep(0)  # buffered frames arrive without a pause, and must not hold up everything else
+            while (message := await socket.receive()).type is WSMsgType.TEXT:  # a knock that crossed the invitation
+                await asyncio.sleep(0)
+            if message.type is not WSMsgType.BINARY:
+                break
+            data = message.data
+        return None
 
     def _adopt(self, site: str, line: _Line) -> None:
         """Only once it has spoken: a mover may dial by two ways at once, and drop the second."""
@@ -134,6 +138,7 @@ class Movers:
                 line.wake.clear()
                 if not self._term.holds():  # we may have been frozen since the orders were saved
                     continue
+                line.looks_to_beat = LOOKS_PER_BEAT
                 if line.orders is None:
                     await socket.send_str(beat := f"{self._clock.now_s():.4f}")
                     self._metrics.to_movers.inc(len(beat))

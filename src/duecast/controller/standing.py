@@ -21,7 +21,7 @@ PATH = "/v1/standing"
 ASK_EVERY_S = 0.5
 PATIENCE_S = 1.0
 KNOCK_S = 5.0
-"""A mover with no leader tries every controller more often than this."""
+"""A mover with no leader knocks at every controller more often than this."""
 CONVINCED_AFTER = 4
 """Looks in a row. After an ordinary failover, movers find the new leader sooner."""
 LONELY_LOOKS, MOST_LONELY_LOOKS = 10, 10_000

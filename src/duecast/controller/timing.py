@@ -21,9 +21,9 @@ def tick_s(settings: Settings) -> float:
     return settings.heartbeat_s / 2
 
 
-def knock_s(settings: Settings) -> float:
-    """How long a standby holds a mover's call. After a quarter of `silence_s` the mover would try other ways."""
-    return settings.silence_s / 6
+def hang_up_s(settings: Settings) -> float:
+    """A mover's connection that has been silent for this long is closed."""
+    return 3 * settings.silence_s
 
 
 def check_timing(settings: Settings, lease_s: float) -> None:

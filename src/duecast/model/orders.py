@@ -13,6 +13,9 @@ from duecast.model.dataset import Dataset, Name
 ChunkNumber = Annotated[int, Meta(ge=0, le=MAX_CHUNKS)]
 Count = Annotated[int, Meta(ge=0, le=2**62)]
 
+KNOCK, INVITATION = "knock", "report"
+"""A mover knocks, and a standby echoes that. A leader answers with an invitation, and a new one sends it unasked."""
+
 Rates: TypeAlias = tuple[tuple[float, int], ...]
 """A link's declared rate over time, as (since_s, rate_bps) steps in order. The first step is in force already."""
 

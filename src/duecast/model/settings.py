@@ -6,6 +6,9 @@ from msgspec import Struct, field
 
 from duecast.model.errors import Invalid
 
+MESSAGES_PER_S = 500
+"""What all movers together send the leader as a matter of routine, and it them. Each costs it about 0.1 ms."""
+
 
 class Policy(Struct, frozen=True, kw_only=True):
     """Reasons to refuse a request that fits. By default there are none."""
@@ -62,8 +65,11 @@ class Settings(Struct, frozen=True, kw_only=True):
 
     @property
     def heartbeat_s(self) -> float:
-        """A mover reports at least this often."""
         return min(1.0, self.slot_s / 40)
+
+    def beat_s(self, sites: int) -> float:
+        """A mover and the leader hear from each other at least this often. Only hundreds of sites make it longer."""
+        return max(self.heartbeat_s, min(sites / MESSAGES_PER_S, self.silence_s / 5))
 
     @property
     def silence_s(self) -> float:

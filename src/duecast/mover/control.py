@@ -1,7 +1,7 @@
 """The connection to the leading controller: inventories go up, orders and the leader's clock come down.
 
-Every controller is called again and again, each by a task of its own, until one accepts; so a frozen one delays
-nobody. One that does not answer at all is also called through the neighbours, and so is a leader that falls quiet: the
+A mover keeps a connection open to every controller, each by a task of its own, and reports on the one that invited it
+last. One that does not answer at all is also called through the neighbours, and so is a leader that falls quiet: the
 detour must work before the leader gives the site up. A direct connection replaces a tunnel, and either a quiet one.
 """
 
@@ -15,29 +15,27 @@ from collections import Counter
 from collections.abc import Callable
 
 import msgspec
-from aiohttp import ClientError, ClientWebSocketResponse, WSMsgType, WSServerHandshakeError
+from aiohttp import ClientError, ClientWebSocketResponse, WSMsgType
 
 from duecast.model.errors import Invalid
-from duecast.model.orders import Orders
-from duecast.model.settings import Settings
+from duecast.model.orders import INVITATION, KNOCK, Orders
+from duecast.model.settings import MESSAGES_PER_S, Settings
 from duecast.mover import protocol
 from duecast.mover.core.state import MoverCore
-from duecast.mover.dialer import Dialer, cut, first_to_end
+from duecast.mover.dialer import Dialer, cut, first_to_end, is_acknowledged
 from duecast.mover.inbox import Inbox
 from duecast.mover.tunnel import tunnel
 
 log = logging.getLogger(__name__)
 
 _ORDERS = msgspec.msgpack.Decoder(Orders)
-CALLS_PER_S = 1000
-"""What all movers together may cost a controller that does not lead yet: each call is a TLS handshake."""
 REPORT_GAP_S = 0.04
-"""Changes that come closer together than this share an inventory."""
+"""Changes that come closer together than this share an inventory, however urgent they are."""
 
 
 def pause_s(settings: Settings, sites: int) -> float:
-    """Between two calls to one controller."""
-    return min(settings.silence_s / 4, max(min(0.5, settings.heartbeat_s), sites / CALLS_PER_S))
+    """Between two calls or knocks at one controller."""
+    return min(settings.silence_s / 4, max(min(0.5, settings.heartbeat_s), sites / MESSAGES_PER_S / 2))
 
 
 class Control:
@@ -53,29 +51,56 @@ class Control:
         """Not a crew's lead whose lease has run out: it would take the store's shut door for the loss of all data."""
         self._unanswered_s: dict[str, float] = {}  # since when each controller has been called in vain
         self._heard_s = time.monotonic()  # when the leader last spoke
-        self._patience_s = core.settings.silence_s / 4
-        self._no_direct_leader, self._replaced = asyncio.Event(), asyncio.Event()
-        self._no_direct_leader.set()
-        self._turn = asyncio.Lock()
+        self._lost_s = time.monotonic()
+        self._direct: ClientWebSocketResponse | None = None
+        self._beat_s, self._pause_s = core.settings.beat_s(sites), pause_s(core.settings, sites)
+        self._routine_gap_s = min(self._beat_s, sites / MESSAGES_PER_S)
+        self._patience_s = max(core.settings.silence_s / 4, 1.5 * self._beat_s)
+        self._replaced, self._turn = asyncio.Event(), asyncio.Lock()
         self._detours: Counter[str] = Counter()  # under way, to each controller
         self._had_leader = False
-        self._pause_s = pause_s(core.settings, sites)
 
     async def call_directly(self, controller: str) -> None:
-        while await self._no_direct_leader.wait():
+        while True:
             self._unanswered_s.setdefault(controller, time.monotonic())
             try:
                 socket = await self._dialer.controller(controller)
             except (ClientError, OSError) as error:
                 log.debug("%s did not accept: %s", controller, error)
-                if isinstance(error, WSServerHandshakeError):
-                    del self._unanswered_s[controller]
             else:
-                del self._unanswered_s[controller]
-                await self._converse(socket, controller, None)
-            if not self._no_direct_leader.is_set():
-                self._unanswered_s.pop(controller, None)
-            await self._rest(self._core.settings.silence_s / 2)  # soon enough for a new leader not to miss this site
+                try:
+                    await first_to_end(self._knock(socket, controller), self._hear_invitation(socket, controller))
+                    await self._converse(socket, controller, None)
+                except (ClientError, OSError) as error:
+                    log.debug("no longer waiting at %s: %s", controller, error)
+                finally:
+                    await cut(socket)
+            await self._rest_until_wanted()
+
+    async def _knock(self, socket: ClientWebSocketResponse, controller: str) -> None:
+        """A standby learns from it who has no leader, and we whether the connection still works."""
+        while True:
+            self._unanswered_s.setdefault(controller, knocked_s := time.monotonic())
+            await socket.send_str(KNOCK)
+            while controller in self._unanswered_s:
+                if time.monotonic() - knocked_s > self._core.settings.silence_s:
+                    raise TimeoutError
+                await asyncio.sleep(self._pause_s / 2)
+            await self._rest_until_wanted()
+
+    async def _hear_invitation(self, socket: ClientWebSocketResponse, controller: str) -> None:
+        while (frame := await socket.receive()).type is WSMsgType.TEXT:
+            self._unanswered_s.pop(controller, None)
+            if frame.data == INVITATION:
+                return
+        raise ConnectionResetError
+
+    async def _rest_until_wanted(self) -> None:
+        """Briefly if we lack a leader, and long if all is well."""
+        until_s = time.monotonic() + self._core.settings.silence_s
+        await self._rest(self._core.settings.silence_s / 2)  # soon enough for a new leader not to miss this site
+        while self._direct and time.monotonic() < min(until_s, self._heard_s + self._patience_s):
+            await asyncio.sleep(self._pause_s)
 
     async def call_through_neighbours(self, controller: str) -> None:
         """A neighbour that hangs does not hold up the next. Each call has a time limit, which bounds their number."""
@@ -100,56 +125,65 @@ class Control:
         if self.leader is None:
             # Detours cost the links' bytes, and at a cold start the controllers are usually just not up yet.
             patience_s = self._patience_s if self._had_leader else 2 * self._core.settings.silence_s
-            unanswered_s = time.monotonic() - self._unanswered_s.get(controller, math.inf)
+            unanswered_s = time.monotonic() - max(self._lost_s, self._unanswered_s.get(controller, math.inf))
             return unanswered_s >= patience_s and not self._detours[controller]
-        return self.leader == controller and time.monotonic() - self._heard_s >= self._patience_s
+        return self.leader == controller and time.monotonic() - self._heard_s >= self._patience_s and self._is_cut_off
+
+    @property
+    def _is_cut_off(self) -> bool:
+        """A leader that is merely busy is left alone: every mover's detour would cost it a handshake."""
+        return not (self._direct and is_acknowledged(self._direct))
 
     async def _call_through(self, neighbour: str, controller: str) -> None:
         self._detours[controller] += 1
         try:
             async with tunnel(self._dialer, neighbour, controller) as address:
-                await self._converse(await self._dialer.controller(controller, address), controller, neighbour)
+                socket = await self._dialer.controller(controller, address)
+                try:
+                    if not self.leader or self._is_quiet(self.leader):
+                        await self._converse(socket, controller, neighbour)
+                finally:
+                    await cut(socket)
         except (ClientError, OSError) as error:
             log.debug("%s did not accept through %s: %s", controller, neighbour, error)
         finally:
             self._detours[controller] -= 1
 
     async def _converse(self, socket: ClientWebSocketResponse, controller: str, through: str | None) -> None:
-        try:
-            if self.leader and (through or not self.through) and not self._is_quiet(self.leader):
-                return
-            self._heard_s = time.monotonic()
-            self._replaced.set()
-            async with self._turn:
-                self._replaced.clear()
-                self._note(controller, through)
-                try:
-                    await first_to_end(self._listen(socket), self._report(socket), self._replaced.wait())
-                finally:
-                    self._note(None, None)
-        except (ClientError, OSError, Invalid) as error:
-            log.warning("lost %s: %s", controller, str(error) or "it has gone silent")
-        finally:
-            await cut(socket)
-
-    def _note(self, leader: str | None, through: str | None) -> None:
-        self.leader, self.through = leader, through
-        (self._no_direct_leader.clear if leader and not through else self._no_direct_leader.set)()
-        if leader:
+        self._heard_s = time.monotonic()
+        self._replaced.set()
+        replaced = self._replaced = asyncio.Event()
+        async with self._turn:
+            self.leader, self.through, self._direct = controller, through, None if through else socket
             self._had_leader = True
-            log.info("reporting to %s%s", leader, f" through {through}" if through else "")
+            log.info("reporting to %s%s", controller, f" through {through}" if through else "")
+            try:
+                await first_to_end(self._listen(socket), self._report(socket), self._watch(), replaced.wait())
+            except (ClientError, OSError, Invalid) as error:
+                log.warning("lost %s: %s", controller, str(error) or "it has gone silent")
+            finally:
+                self.leader = self.through = self._direct = None
+                self._lost_s = time.monotonic()
 
     async def _listen(self, socket: ClientWebSocketResponse) -> None:
-        while True:
-            frame = await socket.receive(timeout=min(self._core.settings.silence_s, 2.0))
+        async for frame in socket:
             self._heard_s = time.monotonic()
             if frame.type == WSMsgType.BINARY:
                 self._obey(protocol.decode(_ORDERS, frame.data))
                 self.news.set()
-            elif frame.type == WSMsgType.TEXT:
-                self._core.hear_clock(_read_clock(frame.data), time.monotonic())
-            else:
+            elif frame.type != WSMsgType.TEXT:
                 return
+            elif frame.data not in (KNOCK, INVITATION):  # which may have crossed our first inventory
+                self._core.hear_clock(_read_clock(frame.data), time.monotonic())
+
+    async def _watch(self) -> None:
+        """Waits longer for a leader that can be reached. If that one is frozen, its successor will invite us."""
+        silence_s = self._core.settings.silence_s
+        while time.monotonic() - self._heard_s < (
+            max(2.0, 2 * self._patience_s) if self._is_cut_off else 3 * silence_s
+        ):
+            await asyncio.sleep(self._patience_s / 2)
+        raise TimeoutError
 
     async def _report(self, socket: ClientWebSocketResponse) -> None:
         gap_s = min(REPORT_GAP_S, self._core.timing.tick_s)
@@ -157,14 +191,17 @@ class Control:
             while not self.may_speak():
                 await asyncio.sleep(gap_s)
             self.news.clear()
+            sent_s = time.monotonic()
             inventory = self._core.inventory(
-                full=not number, free_bytes=self._inbox.free_bytes, date_s=time.time(), now_s=time.monotonic()
+                full=not number, free_bytes=self._inbox.free_bytes, date_s=time.time(), now_s=sent_s
             )
             await socket.send_bytes(protocol.encode(inventory))
             await asyncio.sleep(gap_s)
             with contextlib.suppress(TimeoutError):
-                async with asyncio.timeout(self._core.settings.heartbeat_s - gap_s):
-                    await self.news.wait()
+                async with asyncio.timeout(sent_s + self._beat_s - time.monotonic()) as waiting:
+                    while await self.news.wait() and not self._core.has_urgent_news:
+                        self.news.clear()
+                        waiting.reschedule(sent_s + self._routine_gap_s)  # the loop's clock is the monotonic one
 
 
 def _read_clock(text: str) -> float:

@@ -2,8 +2,10 @@
 
 import asyncio
 import contextlib
+import fcntl
 import socket
 import struct
+import termios
 import time
 from collections.abc import Coroutine, Iterator
 from typing import Any
@@ -57,8 +59,11 @@ class Dialer:
             return await self._open(split_address(address), "/v1/crew", identity, MAX_ORDERS_BYTES)
 
     async def controller(self, name: str, through: tuple[str, int] | None = None) -> ClientWebSocketResponse:
+        """Through a neighbour only the leader accepts. Directly any does, and lets us wait until it leads."""
         address = through or split_address(self._cluster.controllers[name].address)
-        return await self._open(address, "/v1/mover", tls.identity("controller", name), MAX_ORDERS_BYTES)
+        return await self._open(
+            address, "/v1/mover" if through else "/v1/mover?wait", tls.identity("controller", name), MAX_ORDERS_BYTES
+        )
 
     @contextlib.contextmanager
     def _noting_failure(self, name: str, mover: str) -> Iterator[None]:
@@ -71,11 +76,18 @@ class Dialer:
     async def _open(
         self, address: tuple[str, int], path: str, identity: str, limit_bytes: int
     ) -> ClientWebSocketResponse:
-        url = URL.build(scheme="wss", host=address[0], port=address[1], path=path, query=self._query)
+        url = URL.build(scheme="wss", host=address[0], port=address[1]).join(URL(path)).update_query(self._query)
         async with asyncio.timeout(self._cluster.settings.silence_s):
             return await self._session.ws_connect(
                 url, ssl=self._context, server_hostname=identity, max_msg_size=limit_bytes
             )
+
+
+def is_acknowledged(connection: ClientWebSocketResponse) -> bool:
+    """Whether the other end's kernel has confirmed all that we sent. Then the way there and back works."""
+    with contextlib.suppress(OSError, ValueError, AttributeError):  # as in `cut`
+        return fcntl.ioctl(connection.get_extra_info("socket").fileno(), termios.TIOCOUTQ, bytes(4)) == bytes(4)
+    return False
 
 
 async def cut(connection: Link | ClientWebSocketResponse | web.WebSocketResponse) -> None:

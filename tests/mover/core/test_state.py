@@ -115,6 +115,18 @@ def test_what_is_scheduled_is_what_came_plus_what_is_lacking_and_still_fits() ->
     assert story.take(Scheduled) == [Scheduled("x", 1, 50 * CHUNK_BYTES)]
 
 
+def test_a_chunk_that_comes_before_the_end_of_a_slot_is_noticed_counts_in_the_next() -> None:
+    story = Story()
+    story.wait(9.875)
+    story.order(pull("x", fetch(0, 3)))
+    story.offer("x")
+    story.now_s += 0.25
+    for ask in story.asks("x")[:2]:
+        story.deliver("x", ask)
+    story.wait(0.125)
+    assert sum({each.slot: each.size_bytes for each in story.take(Scheduled)}.values()) == 3 * CHUNK_BYTES
+
+
 def test_nonsensical_orders_change_nothing() -> None:
     story = Story()
     for orders in replace(story.orders(), clock_s=math.nan), story.orders(Pull("x", (), 0, ())):

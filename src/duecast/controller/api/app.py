@@ -33,6 +33,7 @@ audit_log = logging.getLogger("duecast.calls")
 UNDER_WAY = 512
 """Calls of one token at one controller. This is what bounds the queues behind it."""
 MAX_BODY_BYTES = 1 << 19
+MAX_INVENTORY_BYTES = 32 << 20
 
 
 def build_app(controller: Controller) -> web.Application:
@@ -95,10 +96,22 @@ class _Api:
         site = tls.peer_name(request.get_extra_info("peercert"), "site")
         if site is None or site not in self._controller.cluster.sites:
             raise Denied("only a mover of this cluster may connect here, with its certificate")
-        if (leadership := await self._controller.leadership_soon()) is None:
-            self._controller.standing.turned_away(site)
+        controller, patient = self._controller, "wait" in request.query
+        if not patient and controller.leadership is None:
+            controller.standing.turned_away(site)
             raise Unavailable("this controller does not lead")
-        return await leadership.movers.serve(site, request)
+        socket = web.WebSocketResponse(compress=False, max_msg_size=MAX_INVENTORY_BYTES, timeout=0)
+        try:
+            await socket.prepare(request)
+        except ConnectionError:  # it hung up before we came to it
+            return web.Response(status=400)
+        if transport := request.transport:
+            try:
+                if (first := await controller.lobby.wait(site, socket)) is not None and controller.leadership:
+                    await controller.leadership.movers.serve(site, socket, transport, first)
+            finally:
+                tls.abort(transport)  # a closing handshake could wait for ever on a frozen mover
+        return socket
 
     async def standing(self, request: web.Request) -> web.Response:
         if not _from_controller(request):

@@ -39,7 +39,10 @@ class Schedule:
         if slot != self._slot:
             self._slot, self._updated_s = slot, slot * slot_s
             for name, inlet in self._inlets.items():
-                inlet.slot_bytes = 0
+                # A slot's end is noticed a little late, and what came meanwhile may be more than was said of it.
+                said_bytes = self._accounts[name].said_bytes if name in self._accounts else 0
+                since_bytes = int(share * capacity_bytes(inlet.pull.rates, self._updated_s, leader_s))
+                inlet.slot_bytes = max(0, min(inlet.slot_bytes - said_bytes, since_bytes))
                 self._accounts[name] = _Account(inlet.pull.rates)
         for name, inlet in self._inlets.items():
             account = self._accounts[name]

@@ -187,6 +187,11 @@ class MoverCore:
     def has_news(self) -> bool:
         return bool(self._changed or self._troubles)
 
+    @property
+    def has_urgent_news(self) -> bool:
+        """Somebody waits for a landing. Chunks that come and go only matter to the next replan."""
+        return bool(self._troubles) or any(self.stocks[each].landed for each in self._changed & self.stocks.keys())
+
     def inventory(self, *, full: bool, free_bytes: int, date_s: float, now_s: float) -> Inventory:
         """Each must be sent. After any that may have been lost, send a full one."""
         datasets = [dataset for dataset, stock in self.stocks.items() if stock.held] if full else sorted(self._changed)
