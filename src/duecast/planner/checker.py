@@ -4,7 +4,7 @@ It is short, it goes chunk by chunk, and it uses nothing from the code that find
 """
 
 from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Collection
 
 import numpy as np
 
@@ -64,12 +64,19 @@ def _chunks_by_round(bookings: Ints) -> Counter[tuple[int, int]]:
     return counts
 
 
-def totals_problem(timetable: Timetable, promises: Iterable[Promise]) -> str | None:
+def totals_problem(timetable: Timetable, promises: Collection[Promise]) -> str | None:
     """Why the timetable's running totals differ from the sum of all plans."""
-    totals = np.zeros_like(timetable.booked)
-    for promise in promises:
-        _total(totals, timetable.rows, timetable.origin, promise.plan.bookings, promise.dataset.chunk_bytes)
-    return None if np.array_equal(totals, timetable.booked) else "the totals differ from the plans"
+
+    def add_all(sign: int) -> None:
+        for each in promises:
+            _total(
+                timetable.booked, timetable.rows, timetable.origin, each.plan.bookings, sign * each.dataset.chunk_bytes
+            )
+
+    add_all(-1)  # in place, since a week of 1,000 sites is 600 MB
+    differ = timetable.booked.any()
+    add_all(1)
+    return "the totals differ from the plans" if differ else None
 
 
 @kernel

@@ -29,7 +29,7 @@ from duecast.planner.planner import Planner
 from duecast.planner.plans import END, FIRST, LINK, ROUND, Plan, Promise, chunks_of
 from duecast.planner.rations import Ration
 from duecast.planner.routing import THOROUGH
-from duecast.planner.timetable import overbooked
+from duecast.planner.timetable import overbooked, overbooked_rows
 
 GRACE_ROUNDS = 1
 """A booking whose chunks are not reported yet stands for this long after its round: they may be on their way."""
@@ -98,8 +98,7 @@ def repair(planner: Planner, *, after_fault: bool) -> Generator[None, None, Outc
 def find_damaged(planner: Planner) -> list[Promise]:
     """The promises that lack a destination, or have bookings on links that are too full or on sites that are down."""
     timetable, graph = planner.timetable, planner.backbone.graph
-    now = slice(planner.now_round - timetable.origin, None)
-    too_full = ((timetable.bookable[:, now] - timetable.booked[:, now]).min(axis=1)[timetable.rows] < 0).any(axis=1)
+    too_full = overbooked_rows(timetable.window(planner.now_round, timetable.end_round))[timetable.rows].any(axis=1)
     down = planner.backbone.mask(planner.down)
     suspect = set(np.flatnonzero(too_full | down[graph.tail] | down[graph.head]).tolist())
     damaged = dict.fromkeys(promise for promise in planner.promises.values() if promise.given_up)

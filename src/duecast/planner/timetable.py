@@ -133,6 +133,20 @@ def overbooked(window: Window, bookings: Ints) -> Bools:
 
 
 @kernel
+def overbooked_rows(window: Window) -> Bools:
+    """Which links and disks are booked beyond their limit anywhere in the window."""
+    over = np.zeros(len(window.booked), np.bool_)
+    for row in range(len(over)):
+        limit = window.limit[row, window.first - window.origin : window.end - window.origin]
+        booked = window.booked[row, window.first - window.origin : window.end - window.origin]
+        least = 0
+        for column in range(len(limit)):
+            least = min(least, limit[column] - booked[column])
+        over[row] = least < 0
+    return over
+
+
+@kernel
 def free_bytes(window: Window, rows: Ints, chunk_bytes: int) -> Ints:
     """What each of these rows has free in the window, leaving out gaps that are smaller than a chunk."""
     free = np.zeros(len(rows), np.int64)

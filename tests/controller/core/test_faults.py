@@ -342,3 +342,26 @@ def test_no_proof_claims_chunks_that_a_site_may_hold_unknown_to_the_planner(laps
     refusal = stage.ask("a", "b", 300, 120).refusal
     assert refusal
     assert bool(refusal.proof) == (lapse == "none")
+
+
+@pytest.mark.parametrize(("silent", "down_after_s"), [("a", 1), ("ab", 3)])
+def test_a_new_leader_waits_only_briefly_for_the_last_tenth_of_the_sites(silent: str, down_after_s: int) -> None:
+    stage = Stage(" ".join(f"{site}-z" for site in "abcdefghi"))
+    stage.silent = set(silent)
+    stage.fail_over()
+    for _ in range(down_after_s):
+        assert not stage.core.settled
+        stage.wait(1)
+    assert stage.core.settled
+    assert {event.site for event in stage.events if event.kind == "site_down"} == set(silent)
+
+
+def test_a_new_leader_waits_longer_while_sites_keep_coming() -> None:
+    stage = Stage(" ".join(f"{site}-z" for site in "abcdefghi"))
+    stage.silent = set("abcdefghi")
+    stage.fail_over()
+    for site in "abcdefghi":
+        stage.silent.remove(site)
+        stage.wait(0.5)
+    assert stage.core.settled
+    assert not [event for event in stage.events if event.kind == "site_down"]

@@ -14,8 +14,10 @@ from duecast.model.orders import Holding, Inventory, MoverState
 from duecast.model.topology import Site
 from duecast.planner.planner import Planner
 
-TAKEOVER_S = 3.0
-"""How long a new leader waits for sites to report before it plans without them."""
+TAKEOVER_S, LONGEST_TAKEOVER_S = 3.0, 5.0
+"""How long a new leader waits for sites to report before it plans without them. Longer while they keep coming."""
+STRAGGLE_S = 1.0
+"""After the last that came. If nine in ten are in, the rest get no more: every answer waits meanwhile."""
 MOST_UNKNOWN = 10_000
 """Datasets that a site holds and the catalogue lacks."""
 MOST_TROUBLES = 10
@@ -71,7 +73,9 @@ class Sites:
         """Whose holdings have changed since the last replan."""
         self.pinned: dict[str, tuple[int, int]] = {}
         """For each dataset with an active request, the (term, version) of the first orders that say to keep it."""
-        self._checked_s = now_s
+        self._began_s = self._checked_s = now_s
+        self._arrived_s: float | None = None
+        """When an awaited site reported, if any has since the last check."""
 
     def __getitem__(self, site: int) -> SiteState:
         return self._states[site]
@@ -93,7 +97,9 @@ class Sites:
         state.free_bytes, state.clock_offset_s = inventory.free_bytes, inventory.clock_s - now_s
         state.movers = inventory.movers
         self.reserve_for_unpacking(site, 0)
-        self.awaited.discard(site)
+        if site in self.awaited:
+            self.awaited.remove(site)
+            self._arrived_s = now_s
         if site in self._planner.down:
             self._planner.down.remove(site)
             self._outbox.save("site", inventory.site, None)
@@ -166,6 +172,7 @@ class Sites:
         """Mark the sites that have fallen silent as down, and return them."""
         settings = self._planner.settings
         deaf_s, self._checked_s = now_s - self._checked_s - settings.silence_s / 2, now_s
+        self._wait_for_stragglers()
         silent = []
         for site, state in enumerate(self._states):
             if deaf_s > 0:  # this controller was not listening, which says nothing about the site
@@ -175,6 +182,15 @@ class Sites:
         for site in silent:
             self.mark_down(site, now_s)
         return silent
+
+    def _wait_for_stragglers(self) -> None:
+        arrived_s, self._arrived_s = self._arrived_s, None
+        if arrived_s is None:
+            return
+        few, silence_s = 10 * len(self.awaited) <= len(self._states), self._planner.settings.silence_s
+        for state in (self._states[site] for site in self.awaited):
+            latest_s = max(state.heard_s + silence_s, min(arrived_s + STRAGGLE_S, self._began_s + LONGEST_TAKEOVER_S))
+            state.heard_s = (arrived_s + STRAGGLE_S if few else latest_s) - silence_s
 
     def mark_down(self, site: int, now_s: float) -> None:
         self._planner.down.add(site)
