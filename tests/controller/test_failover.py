@@ -69,17 +69,22 @@ def fail_over(lab: Lab, crash_file: Path, point: CrashPoint, signal: str) -> Non
         ]
 
 
+def fullest_slot_bytes(lab: Lab) -> int:
+    carried: Counter[tuple[str, str, int]] = Counter()
+    for site in lab.names.sites:
+        for line in record_of(lab, site, "transfer"):
+            if (slot := SETTINGS.slot_at(line["t"])) == SETTINGS.slot_at(line["start"]):
+                carried[line["from"], site, slot] += line["bytes"]
+    return max(carried.values(), default=0)
+
+
 def assert_no_link_was_overcommitted(lab: Lab) -> None:
     """The links of this lab are not shaped, so nothing but the orders and the movers holds the traffic back."""
-    carried: Counter[tuple[str, str, int]] = Counter()
     for site in lab.names.sites:
         assert max((line["bytes"] for line in record_of(lab, site, "scheduled")), default=0) <= SLOT_BYTES
         transfers = record_of(lab, site, "transfer")
         assert len({(line["dataset"], line["chunk"]) for line in transfers}) == len(transfers)
-        for line in transfers:
-            if (slot := SETTINGS.slot_at(line["t"])) == SETTINGS.slot_at(line["start"]):
-                carried[line["from"], site, slot] += line["bytes"]
-    assert SLOT_BYTES / 2 < max(carried.values()) <= SLOT_BYTES
+    assert SLOT_BYTES / 2 < fullest_slot_bytes(lab) <= SLOT_BYTES
 
 
 @pytest.mark.parametrize("signal", ["SIGKILL", "SIGSTOP"])
@@ -91,6 +96,7 @@ def test_every_promise_survives_the_leader_at_every_step(
     with ThreadPoolExecutor() as pool:
         load = pool.submit(keep_submitting, lab, enough)
         try:
+            eventually(lambda: fullest_slot_bytes(lab) > SLOT_BYTES / 2, 20, "a busy link for the faults to hit")
             for point in get_args(CrashPoint):
                 fail_over(lab, crash_file, point, signal)
         finally:
