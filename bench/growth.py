@@ -1,10 +1,10 @@
 """The leader's CPU, memory, traffic and ledger writes against the number of sites.
 
     python -m bench.growth --plot journal/growth.svg
-    python -m bench.growth --sites 1000 --traffic growing --minutes 40 --kill
+    python -m bench.growth --sites 1000 --traffic growing --due-hours 168 --kill
 
-Three real controllers and three etcd members, over TLS, with slots of 30 s. The requests have `thousand`'s full sizes
-and deadlines, so the movers are stand-ins that report without moving bytes. The traffic either grows with the backbone,
+Three real controllers and three etcd members, over TLS, with slots of 30 s. The requests have `thousand`'s full sizes,
+so the movers are stand-ins that report without moving bytes. The traffic either grows with the backbone,
 to `thousand`'s 12,000 requests a day at 1,000 sites, or stays at a quarter of that.
 """
 
@@ -14,8 +14,12 @@ import tempfile
 import time
 from pathlib import Path
 
-from bench import scale, targets
+import msgspec
+from msgspec.structs import replace
+
+from bench import targets
 from bench.burst import insist
+from bench.fleet import scenario as fleet
 from duecast.lab import Lab
 from duecast.lab.records import Line
 from duecast.model.api import Submission
@@ -36,15 +40,15 @@ PANELS = (
 async def play(lab: Lab, scenario: Scenario, *, kill: bool) -> str:
     slot_s = lab.settings.slot_s
     async with lab.async_client() as client:
-        submissions = await crowd.publish_all(client, scenario.requests, scale.SPEEDUP)
+        submissions = await crowd.publish_all(client, scenario.requests, fleet.SPEEDUP)
         await asyncio.sleep(-time.time() % slot_s)
 
         async def ask(at_s: float, submission: Submission) -> float:
-            await asyncio.sleep(at_s / scale.SPEEDUP)
+            await asyncio.sleep(at_s / fleet.SPEEDUP)
             return (await insist(client, [submission], 0))[0].wait_s
 
         async def fail() -> None:
-            await asyncio.sleep(0.7 * scenario.requests[-1].at_s / scale.SPEEDUP)
+            await asyncio.sleep(0.7 * scenario.requests[-1].at_s / fleet.SPEEDUP)
             lab.daemons.kill((await client.status()).leader)
 
         async with asyncio.TaskGroup() as tasks:
@@ -58,9 +62,12 @@ async def play(lab: Lab, scenario: Scenario, *, kill: bool) -> str:
 
 def measure(sites: int, traffic: str, given: argparse.Namespace, folder: Path) -> Line:
     """The mean of the last three slots, when as many requests end as begin."""
-    requests = round((3000 if traffic == "steady" else 12 * sites) * given.minutes / 24 / 60)
-    scenario = scale.like_thousand(sites, requests, given.minutes, (1, given.hours), given.seed)
-    with crowd.crowded_lab(scenario, scale.SPEEDUP, folder) as lab:
+    requests = round((3000 if traffic == "steady" else 12 * sites) * given.minutes * fleet.SPEEDUP / 24 / 60)
+    scenario = msgspec.convert(fleet.scenario(sites, requests, given.minutes, 100, given.seed), Scenario)
+    if given.due_hours:
+        due = (replace(each, deadline_s=each.at_s + 3600 * given.due_hours) for each in scenario.requests)
+        scenario = replace(scenario, requests=tuple(due))
+    with crowd.crowded_lab(scenario, fleet.SPEEDUP, folder) as lab:
         print(f"{sites} sites, {requests} requests\n{asyncio.run(play(lab, scenario, kill=given.kill))}")
         assert not bugs(lab), bugs(lab)
         loads = targets.leader_loads(map(lab.layout.log, lab.names.controllers))[-3:]
@@ -87,8 +94,8 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--sites", type=int, nargs="+", default=[40, 200, 1000])
     parser.add_argument("--traffic", choices=TRAFFIC, nargs="+", default=TRAFFIC)
-    parser.add_argument("--minutes", type=float, default=40, help="of the scenario, which is ten times as fast")
-    parser.add_argument("--hours", type=float, default=24, help="the longest deadline")
+    parser.add_argument("--minutes", type=float, default=4)
+    parser.add_argument("--due-hours", type=float, help="of every request, at ten times the speed")
     parser.add_argument("--kill", action="store_true", help="the leader, on the way")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--folder", type=Path, help="keep the logs here")

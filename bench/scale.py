@@ -8,7 +8,7 @@ With a thousand movers saving to one disk, put RUN on a tmpfs such as /dev/shm.
 """
 
 import argparse
-import itertools
+import os
 import random
 from collections import Counter
 from pathlib import Path
@@ -18,6 +18,7 @@ import msgspec
 from msgspec.structs import replace
 
 from bench import scenarios
+from bench.fleet import scenario as fleet
 from bench.targets import describe_run
 from duecast.audit import audit_run
 from duecast.audit.run import RunFolder
@@ -32,34 +33,8 @@ from duecast.planner.admission import admit
 from duecast.planner.planner import Planner
 from duecast.planner.plans import Promise
 
-SLOT_S, SPEEDUP, MINUTE_S = 300, 10, 60
+SLOT_S, MINUTE_S = 300, 60
 generator: Any = scenarios  # it has no types
-
-
-def backbone(sites: int) -> Any:
-    """The first sites of `thousand`, joined in the same way: 40 give Halvorsen's backbone, and 1,000 its own."""
-    listed = generator.thousand_sites()["sites"][:sites]
-    places = {site["name"]: (site["lat"], site["lon"]) for site in listed}
-    layers = itertools.product(generator.halvorsen()["links"], ("", "0", "1", "2"))
-    trunks = [(link["a"] + n, link["b"] + n) for link, n in layers if link["a"] + n in places]
-    relays = set(list(places)[max(40, sites * 3 // 5) :])
-    return generator.backbone(places, sites * 13 // 4, trunks, relays=relays)
-
-
-def like_thousand(sites: int, requests: int, minutes: float, due_hours: tuple[float, float], seed: int) -> Scenario:
-    """`thousand`'s sizes, destinations and bursts on the hour. The first hour begins two slots into the run."""
-    dice, days = random.Random(seed), minutes / 24 / 60
-    traffic = generator.traffic(
-        dice, backbone(sites), requests / days, days, lambda: generator.pareto(dice, 2, 200, 1.3),
-        lambda: generator.pareto(dice, 5, 31, 0.6), lambda: generator.pareto(dice, *due_hours, -0.5),
-    )  # fmt: skip
-    scenario = msgspec.convert(traffic | {"name": f"like-thousand-{sites}", "slot_s": SLOT_S}, Scenario)
-    times_s = [(request.at_s + 2 * SLOT_S) % (minutes * MINUTE_S) for request in scenario.requests]
-    moved = (
-        replace(request, at_s=round(at_s, 1), deadline_s=round(at_s + request.deadline_s - request.at_s, 1))
-        for request, at_s in zip(scenario.requests, times_s, strict=True)
-    )
-    return replace(scenario, requests=tuple(sorted(moved, key=lambda request: request.at_s)))
 
 
 def shrunk(scenario: Scenario, links_by: float, sizes_by: float) -> Scenario:
@@ -87,17 +62,18 @@ def with_three_faults(scenario: Scenario, at_s: float) -> Scenario:
 
 
 def thousand(seed: int) -> Scenario:
-    scenario = shrunk(like_thousand(1000, 500, 35, (0.5, 1), seed), links_by=20, sizes_by=200)
-    return with_three_faults(scenario, at_s=22 * MINUTE_S)
+    """The traffic of the run on separate machines, with its 500 requests in a quarter of the time."""
+    scenario = msgspec.convert(fleet.scenario(1000, requests=500, minutes=3.5, gbps=100, seed=seed), Scenario)
+    return with_three_faults(shrunk(scenario, links_by=20, sizes_by=200), at_s=22 * MINUTE_S)
 
 
 def crowd(seed: int) -> Scenario:
     """`crowd`'s requests, all within ten minutes. They are so many that the links take a while to carry them."""
-    traffic = generator.crowd(random.Random(seed), count=3200)
+    traffic = generator.crowd(random.Random(seed), count=2800)
     scenario = msgspec.convert(traffic | {"name": "crowd", "slot_s": SLOT_S}, Scenario)
     sooner = (replace(each, at_s=each.at_s / 6, deadline_s=each.deadline_s / 6) for each in scenario.requests)
     scenario = replace(scenario, requests=tuple(sooner), faults=(Fault(9.5 * MINUTE_S, "controller_crash"),))
-    return shrunk(scenario, links_by=20, sizes_by=300)
+    return shrunk(scenario, links_by=20, sizes_by=500)
 
 
 def main() -> None:
@@ -106,9 +82,11 @@ def main() -> None:
     parser.add_argument("run", type=Path)
     parser.add_argument("--seed", type=int, default=1)
     given = parser.parse_args()
-    miniature = Miniature({"thousand": thousand, "crowd": crowd}[given.name](given.seed), SPEEDUP)
+    miniature = Miniature({"thousand": thousand, "crowd": crowd}[given.name](given.seed), fleet.SPEEDUP)
     folder = player.prepare(miniature, run := RunFolder(given.run))
     with guide.started(miniature.topology(), miniature.settings(), folder, shaped=True) as lab:
+        for site in lab.names.sites:  # the controllers, the ledger and the users would have machines of their own
+            os.setpriority(os.PRIO_PGRP, lab.daemons.pid(site), 10)
         player.replay(lab, miniature, run, report=print)
     print(describe_run(run, folder))
     print_report(audit_run(run.path))

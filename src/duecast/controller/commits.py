@@ -16,7 +16,7 @@ from duecast.ledger import Term
 from duecast.model.orders import Orders
 
 GATHER_S = 0.02
-"""How long changes that nobody waits for are gathered, so that 1,000 movers do not cause a write each."""
+"""Changes that nobody waits for are gathered for at least this long, or 1,000 movers would cause a write each."""
 RECENT_S = 10.0
 """How long a slow commit is remembered."""
 
@@ -66,7 +66,7 @@ class Commits:
         while True:
             await self._touched.wait()
             with suppress(TimeoutError):
-                async with asyncio.timeout(GATHER_S):
+                async with asyncio.timeout(max(GATHER_S, core.planner.settings.heartbeat_s / 10)):
                     await self._awaited.wait()
             self._touched.clear()
             self._awaited.clear()

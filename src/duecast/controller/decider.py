@@ -24,6 +24,8 @@ BREATH_S = 0.002
 BREATHS = 8
 """After deciding for BREATH_S, let the event loop go round this often. An answer needs some twenty rounds on its
 way in, to the ledger and out; if each had to wait for a step of the replan, that would be most of its time."""
+REPLAN_TURN_S = 0.01
+"""A step takes about 0.1 ms. With a breath after every few, a busy loop would stretch a replan fivefold."""
 
 
 @dataclass(eq=False)
@@ -112,7 +114,9 @@ class Decider:
                 continue
             (lane, turn), began_s = popped, time.monotonic()
             if turn is None:
-                self._step(core)
+                self._step_queued = False
+                while self._step(core) and time.monotonic() - began_s < REPLAN_TURN_S:
+                    pass
             elif turn.waiters:
                 self._answer(core, turn)
             self._queue.charge(lane, time.monotonic() - began_s)
@@ -140,12 +144,13 @@ class Decider:
             self._replan.answers += 1
         self.look_for_work()
 
-    def _step(self, core: Core) -> None:
-        self._step_queued, began_s = False, time.monotonic()
+    def _step(self, core: Core) -> bool:
+        """Returns whether the replan goes on."""
+        began_s = time.monotonic()
         more = core.work(self._clock.now_s())
         if not more and self._replan is None:
             self._commits.touch()
-            return
+            return False
         replan = self._replan = self._replan or _Replan(began_s)
         took_s = time.monotonic() - began_s
         replan.steps += 1
@@ -159,6 +164,7 @@ class Decider:
         else:
             self._replan = None
             self._tell(replan)
+        return more
 
     def _tell(self, replan: _Replan) -> None:
         took_s = time.monotonic() - replan.began_s
