@@ -23,8 +23,8 @@ from duecast.planner.kernel import Floats
 from duecast.planner.planner import Planner
 from duecast.planner.plans import Promise
 
-SETTINGS = Settings(chunk_bytes=15 * 10**9)
-"""As in a simulation: a hundred chunks in a slot on the slowest link."""
+SETTINGS = Settings(chunk_bytes=15 * 10**9, elbow_room=0)
+"""A hundred chunks in a slot on the slowest link, as in a simulation. No elbow room, since the oracle has none."""
 CHUNKS_PER_ROUND = 50
 """Bookable on a link of 100 Gbps."""
 FITS = 1 - 1e-6

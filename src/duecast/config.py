@@ -30,6 +30,7 @@ class SettingsEntry(_Entry, frozen=True):
     chunk: str | None = None
     payload_share: float | None = None
     reserve: float | None = None
+    elbow_room: float | None = None
     horizon_slots: int | None = None
     ahead_slots: int | None = None
     files_per_s: int | None = None

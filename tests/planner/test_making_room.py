@@ -18,6 +18,7 @@ from duecast.planner.plans import Promise
 from duecast.planner.repair import release, repair
 from duecast.planner.steiner import make_graph
 from duecast.planner.timed_trees import NO_CELL, timed_tree
+from duecast.planner.timetable import Limit
 
 
 def planner_on(links: str) -> Planner:
@@ -28,7 +29,7 @@ def planner_on(links: str) -> Planner:
 def assert_sound(planner: Planner) -> None:
     assert planner.rejected_plans == 0
     assert totals_problem(planner.timetable, planner.promises.values()) is None
-    window = planner.window(planner.timetable.end_round, with_reserve=True)
+    window = planner.window(planner.timetable.end_round, Limit.CAPACITY)
     assert (window.booked <= window.limit)[:, window.first - window.origin :].all()
     for promise in planner.promises.values():
         assert delivery_problem(planner.backbone.graph, promise, planner.holdings[promise.dataset.id]) is None

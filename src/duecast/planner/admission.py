@@ -5,12 +5,13 @@ from typing import NamedTuple
 
 import numpy as np
 
-from duecast.planner.cuts import narrow_cuts
+from duecast.planner.cuts import CutProof, Prover, narrow_cuts
 from duecast.planner.making_room import book_making_room
 from duecast.planner.planner import Planner
 from duecast.planner.plans import NO_BOOKINGS, NO_PLAN, Plan, Promise
 from duecast.planner.policies import objection
 from duecast.planner.routing import QUICK, ROUGH, THOROUGH, Effort
+from duecast.planner.timetable import Limit
 
 MOST_TRIES = 6
 """Searches for fewer destinations."""
@@ -37,16 +38,29 @@ class Verdict(NamedTuple):
     fits: bool
     objection: str | None = None
     """Of a policy, to a request that fits."""
+    proof: CutProof | None = None
 
     def __bool__(self) -> bool:
         return self.fits and not self.objection
 
 
-def admit(planner: Planner, promise: Promise, offered: Plan | None = None, *, dry_run: bool = False) -> Verdict:
-    """Book a new promise, or leave the timetable exactly as it was. `offered` is a plan that fitted a moment ago."""
+def admit(
+    planner: Planner,
+    promise: Promise,
+    offered: Plan | None = None,
+    *,
+    dry_run: bool = False,
+    prover: Prover | None = None,
+) -> Verdict:
+    """Book a new promise, or leave the timetable exactly as it was. `offered` is a plan that fitted a moment ago.
+
+    The cuts are asked first. Bookings may use the elbow room, so only the cuts keep the sum out of the reserve.
+    """
     with planner.draft() as draft:
         if offered and planner.still_fits(promise, offered):
             planner.set_plan(promise, offered)
+        elif proof := (prover or Prover(planner)).prove(promise):
+            return Verdict(fits=False, proof=proof)
         else:
             planner.set_plan(promise, Plan(NO_BOOKINGS, promise.destinations))
             if not _search(planner, promise, dry_run=dry_run):
@@ -61,23 +75,24 @@ def admit(planner: Planner, promise: Promise, offered: Plan | None = None, *, dr
 
 
 def _search(planner: Planner, promise: Promise, *, dry_run: bool) -> bool:
-    """A quick search, and if that fails a long one which may move other promises.
+    """A quick search, another with elbow room, and if those fail a long one which may move other promises.
 
     Where a no is rare the long search turns one in four into a yes. Under overload it is one in fifty, it takes most
     of the leader's time, and what it squeezes in costs more than it brings. So its failures are rationed.
     """
-    if planner.book(promise, promise.dataset.whole, planner.router(promise, QUICK)):
-        return True
+    for limit in Limit.BOOKABLE, Limit.STRETCHED:
+        if planner.book(promise, promise.dataset.whole, planner.router(promise, QUICK, limit)):
+            return True
     if not (planner.failed_searches.lasts and planner.recent_searches.lasts):
         return False
-    found = book_making_room(planner, promise, promise.dataset.whole)
+    found = book_making_room(planner, promise, promise.dataset.whole, Limit.STRETCHED)
     planner.recent_searches.spend(failed=not found)
     if not (found or dry_run):
         planner.failed_searches.spend(failed=True)
     return found
 
 
-def earliest(planner: Planner, promise: Promise, last_round: int, care: Care) -> Promise | None:
+def earliest(planner: Planner, promise: Promise, last_round: int, care: Care, prover: Prover) -> Promise | None:
     """The promise with a plan that ends as early as can be found, from its own end to `last_round`. Books nothing."""
     first = planner.first_round + care.delay
     too_early = max(first, promise.end_round - 1, _cut_bound(planner, promise, last_round) - 1)
@@ -86,28 +101,28 @@ def earliest(planner: Planner, promise: Promise, last_round: int, care: Care) ->
         if too_early >= last_round:
             return None
         end_round = min(last_round, too_early + stride)
-        found = _planned(planner, replace(promise, end_round=end_round), care)[0]
+        found = _planned(planner, replace(promise, end_round=end_round), care, prover)[0]
         if found is None:
             too_early, stride = end_round, stride * 2
     with planner.at_most(care.work):
         while found.end_round - too_early > max(1, care.precision * (found.end_round - first)):
             middle = (too_early + found.end_round) // 2
-            if sooner := _planned(planner, replace(promise, end_round=middle), care)[0]:
+            if sooner := _planned(planner, replace(promise, end_round=middle), care, prover)[0]:
                 found = sooner
             else:
                 too_early = middle
     return found
 
 
-def most_destinations(planner: Planner, promise: Promise, care: Care) -> Promise | None:
+def most_destinations(planner: Planner, promise: Promise, care: Care, prover: Prover) -> Promise | None:
     """The promise with a plan for as many of its destinations as can be found. Books nothing."""
-    cuts = narrow_cuts(planner, promise, planner.window(promise.end_round), promise.dataset.whole)
+    cuts = narrow_cuts(planner, promise, planner.window(promise.end_round, Limit.STRETCHED), promise.dataset.whole)
     destinations = promise.destinations.difference(*(cut.inside for cut in cuts if cut.nearest))
     with planner.at_most(2 * care.work):
         for _ in range(MOST_TRIES):
             if not destinations:
                 break
-            found, stranded = _planned(planner, replace(promise, destinations=destinations), care)
+            found, stranded = _planned(planner, replace(promise, destinations=destinations), care, prover)
             if found:
                 return found
             destinations = fewer(destinations, stranded)
@@ -119,9 +134,11 @@ def fewer(destinations: frozenset[int], stranded: frozenset[int]) -> frozenset[i
     return destinations - stranded if stranded and destinations - stranded else frozenset(sorted(destinations)[1::2])
 
 
-def _planned(planner: Planner, promise: Promise, care: Care) -> tuple[Promise | None, frozenset[int]]:
+def _planned(planner: Planner, promise: Promise, care: Care, prover: Prover) -> tuple[Promise | None, frozenset[int]]:
     """A copy of the promise with a plan. Or None, and the destinations that were in the way."""
-    promise.plan, router = NO_PLAN, planner.router(promise, care.effort, delay=care.delay)
+    if proof := prover.prove(promise):
+        return None, proof.cut.inside & promise.destinations
+    promise.plan, router = NO_PLAN, planner.router(promise, care.effort, Limit.STRETCHED, delay=care.delay)
     with planner.draft():
         planner.set_plan(promise, Plan(NO_BOOKINGS, promise.destinations))
         return replace(promise) if planner.book(promise, promise.dataset.whole, router) else None, router.stranded
@@ -131,7 +148,7 @@ def _cut_bound(planner: Planner, promise: Promise, last_round: int) -> int:
     """No plan can end before the narrowest cuts have had room for the whole dataset."""
     timetable, end_round = planner.timetable, max(promise.end_round, planner.first_round + 1)
     for _ in range(MOST_TRIES):
-        window = planner.window(end_round)
+        window = planner.window(end_round, Limit.STRETCHED)
         cuts = narrow_cuts(planner, promise, window, promise.dataset.whole)
         if not cuts:
             break

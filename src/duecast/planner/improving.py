@@ -1,57 +1,79 @@
 """Moving stripes to cheaper trees. A tree was chosen at the prices of its day, and links have filled since."""
 
+import heapq
 from collections.abc import Iterator
 
 import numpy as np
 
+from duecast.planner import routing
+from duecast.planner.kernel import Floats, Ints, kernel
 from duecast.planner.planner import Planner
-from duecast.planner.plans import Promise
+from duecast.planner.plans import END, FIRST, LINK, ROUND, Plan, Promise, chunks_of
 from duecast.planner.repair import still_promised
-from duecast.planner.routing import QUICK, by_holders
-from duecast.planner.timetable import free_bytes
+from duecast.planner.routing import QUICK
+from duecast.planner.timetable import Limit, free_bytes
 
-MOVES = 10
+MOVES = 40
 """Promises that are looked at again in each slot, if every link is full. With room to spare, moving gains nothing."""
+CANDIDATES = 1000
+MOST_WORK = 200_000
+"""For one move."""
 WORTH_MOVING = 0.99
 """A move must bring the cost below this share of what it was."""
 LEAST_SLOTS_LEFT = 3
 CUSHION_CHUNKS = 20
 """Keeps the cost of a full link finite."""
+LIMIT = Limit.BOOKABLE
 
 
 def improve(planner: Planner) -> Iterator[None]:
-    """Plans that send much through relays get their turn more often. Yields after each."""
-    now, soonest = planner.now_round, planner.now_round + LEAST_SLOTS_LEFT * planner.settings.rounds
-    settled = [each for each in planner.promises.values() if each.end_round > soonest and not each.given_up]
-    settled.sort(key=lambda each: -_waste_bytes(planner, each) * (now - each.reviewed_round))
-    for promise in still_promised(planner, settled[: int(MOVES * planner.prices.congestion**2)]):
+    """The plans that stand to gain most get their turn most often. Yields after each."""
+    moves, now = int(MOVES * planner.prices.congestion**2), planner.now_round
+    if not moves:
+        return
+    soonest, graph = now + LEAST_SLOTS_LEFT * planner.settings.rounds, planner.backbone.graph
+    settled = (each for each in planner.promises.values() if each.end_round > soonest and not each.given_up)
+    candidates = heapq.nlargest(CANDIDATES, settled, lambda each: each.dataset.size_bytes * (now - each.reviewed_round))
+    cheapest_way_in = np.full(len(planner.backbone.names), np.inf)
+    np.minimum.at(cheapest_way_in, graph.head, planner.prices.scarcity)
+
+    def urge(promise: Promise) -> float:
+        """What it pays beyond the least that its destinations could cost, times how long it has waited."""
+        least = (cheapest_way_in * planner.backbone.mask(promise.plan.served))[graph.head]
+        regret = _cost(planner, promise, promise.plan, planner.prices.scarcity) - _spend(
+            promise.plan.bookings, least, 0, 0.0
+        )
+        return regret * promise.dataset.chunk_bytes * (now - promise.reviewed_round)
+
+    for promise in still_promised(planner, heapq.nlargest(moves, candidates, urge)):
         promise.reviewed_round = now
-        _move(planner, promise)
+        with planner.at_most(MOST_WORK):
+            _move(planner, promise)
         yield
 
 
-def _waste_bytes(planner: Planner, promise: Promise) -> int:
-    """What it books into sites that only pass it on."""
-    heads, served = planner.backbone.heads, promise.plan.served
-    relayed = (chunks.bit_count() for link, chunks in promise.plan.routes.items() if heads[link] not in served)
-    return sum(relayed) * promise.dataset.chunk_bytes
-
-
 def _move(planner: Planner, promise: Promise) -> None:
-    """Route again the largest group of chunks that the same sites hold, and keep that if it is cheaper."""
-    groups = by_holders(promise.dataset.whole, planner.holdings[promise.dataset.id])
-    chunks = max((chunks for chunks, holders in groups if promise.plan.served - holders), key=int.bit_count, default=0)
-    before = _congestion(planner, promise)
+    """Route again all the chunks that are not on their way, and keep that if it is cheaper."""
+    before = promise.plan
     with planner.draft() as draft:
-        chunks = planner.unbook(promise, chunks)
-        without, router = _congestion(planner, promise), planner.router(promise, QUICK)
-        booked = planner.book(promise, chunks, router)
-        if booked and _congestion(planner, promise) - without < WORTH_MOVING * (before - without):
-            planner.keep(draft)
+        chunks = planner.unbook(promise, promise.dataset.whole & ~chunks_of(before.until(planner.first_round)))
+        free = free_bytes(planner.window(promise.end_round), np.arange(planner.timetable.links), 1)
+        prices = (
+            planner.prices.scarcity / (free + CUSHION_CHUNKS * promise.dataset.chunk_bytes) ** planner.prices.steepness
+        )
+        if planner.book(promise, chunks, planner.router(promise, QUICK, LIMIT)):
+            if _cost(planner, promise, promise.plan, prices) < WORTH_MOVING * _cost(planner, promise, before, prices):
+                planner.keep(draft)
 
 
-def _congestion(planner: Planner, promise: Promise) -> float:
-    """A cost of the promise's whole window, whose slope on each link is the price that the search for trees uses."""
-    free = free_bytes(planner.window(promise.end_round), np.arange(planner.timetable.links), 1)
-    cushioned, power = free + CUSHION_CHUNKS * promise.dataset.chunk_bytes, max(0.01, 1 - planner.prices.steepness)
-    return -float((planner.prices.scarcity * cushioned**power).sum())
+def _cost(planner: Planner, promise: Promise, plan: Plan, prices: Floats) -> float:
+    return _spend(plan.bookings, prices, promise.end_round, routing.EARLY / (promise.end_round - planner.first_round))
+
+
+@kernel
+def _spend(bookings: Ints, prices: Floats, end_round: int, for_each_round_early: float) -> float:
+    total = 0.0
+    for booking in bookings:
+        early = 1 + for_each_round_early * (end_round - 1 - booking[ROUND])
+        total += (booking[END] - booking[FIRST]) * prices[booking[LINK]] * early
+    return total

@@ -3,11 +3,12 @@
 import numpy as np
 
 from duecast.model.chunks import Chunks
-from duecast.planner.cuts import Cut, must_cross_bytes, narrow_cuts, prove
+from duecast.planner.cuts import Cut, must_cross_bytes, narrow_cuts
 from duecast.planner.negotiation import negotiate
 from duecast.planner.planner import Planner
 from duecast.planner.plans import END, FIRST, LINK, ROUND, Promise, chunks_of
 from duecast.planner.routing import THOROUGH, Router
+from duecast.planner.timetable import Limit
 
 MOST_MOVED = 12
 """Promises, for one newcomer. It bounds the time that an answer takes."""
@@ -16,33 +17,31 @@ MOST_WORK = 700_000
 """For one newcomer: 900 trees on 40 sites, and 36 on 1,000."""
 
 
-def book_making_room(planner: Planner, promise: Promise, chunks: Chunks, *, with_reserve: bool = False) -> bool:
+def book_making_room(planner: Planner, promise: Promise, chunks: Chunks, limit: Limit) -> bool:
     """Book these chunks by the mildest means that works. Call it within a draft, and drop that if it fails."""
     with planner.at_most(MOST_WORK):
-        return _book(planner, promise, chunks, with_reserve=with_reserve)
+        return _book(planner, promise, chunks, limit)
 
 
-def _book(planner: Planner, promise: Promise, chunks: Chunks, *, with_reserve: bool) -> bool:
-    if planner.book(promise, chunks, router := planner.router(promise, THOROUGH, with_reserve=with_reserve)):
+def _book(planner: Planner, promise: Promise, chunks: Chunks, limit: Limit) -> bool:
+    if planner.book(promise, chunks, router := planner.router(promise, THOROUGH, limit)):
         return True
-    cuts = narrow_cuts(planner, promise, planner.window(promise.end_round, with_reserve=with_reserve), chunks)
-    if not with_reserve and prove(planner, promise, cuts[:2]):
-        return False
+    cuts = narrow_cuts(planner, promise, planner.window(promise.end_round, limit), chunks)
     with planner.draft() as draft:
-        if _lift_others(planner, promise, chunks, cuts, router, with_reserve=with_reserve):
-            return planner.keep(draft, with_reserve=with_reserve)
-    return negotiate(planner, promise, with_reserve=with_reserve)
+        if _lift_others(planner, promise, chunks, cuts, router, limit):
+            return planner.keep(draft, limit)
+    return negotiate(planner, promise, limit)
 
 
 def _lift_others(
-    planner: Planner, promise: Promise, chunks: Chunks, cuts: list[Cut], router: Router, *, with_reserve: bool
+    planner: Planner, promise: Promise, chunks: Chunks, cuts: list[Cut], router: Router, limit: Limit
 ) -> bool:
     """Lift out what stopped the router until the chunks fit, and then put it back."""
     lifted: dict[Promise, Chunks] = {}
 
     def book(whose: Promise, which: Chunks) -> bool:
         nonlocal router
-        router = planner.router(whose, THOROUGH._replace(attempts=2), with_reserve=with_reserve)
+        router = planner.router(whose, THOROUGH._replace(attempts=2), limit)
         return planner.book(whose, which, router)
 
     while len(lifted) < MOST_MOVED and planner.allowance.lasts:
@@ -54,7 +53,7 @@ def _lift_others(
             lifted[other] = planner.unbook(other, in_the_way)
         if book(promise, chunks):
             return all(book(other, lifted[other]) for other in sorted(lifted, key=lambda other: other.end_round))
-        cuts = narrow_cuts(planner, promise, planner.window(promise.end_round, with_reserve=with_reserve), chunks)
+        cuts = narrow_cuts(planner, promise, planner.window(promise.end_round, limit), chunks)
     return False
 
 

@@ -15,7 +15,7 @@ from duecast.planner.plans import ROUND, Plan, Promise, as_flags, in_order
 from duecast.planner.sifting import Sifted
 from duecast.planner.steiner import Graph
 from duecast.planner.timed_trees import NO_CELL
-from duecast.planner.timetable import UNLIMITED, Window
+from duecast.planner.timetable import UNLIMITED, Limit, Window
 
 MOST_WORK = 80_000_000
 """A quarter to half a second."""
@@ -26,7 +26,7 @@ LATE_DISCOUNT = 0.01
 """Other things being equal, chunks take the later round, as all bookings do."""
 
 
-def negotiate(planner: Planner, promise: Promise, *, with_reserve: bool) -> bool:
+def negotiate(planner: Planner, promise: Promise, limit: Limit) -> bool:
     """Book whatever the promise's plan lacks. Call it within a draft, and drop that if it fails."""
     if not _is_small(planner, promise):
         return False
@@ -35,7 +35,7 @@ def negotiate(planner: Planner, promise: Promise, *, with_reserve: bool) -> bool
     sifted = {each: planner.sift(each, each.plan.bookings, each.plan.served) for each in group}
     group = [each for each in group if each is promise or not sifted[each].lacking]
     planner.set_plan(promise, Plan(sifted[promise].bookings, promise.plan.served))
-    window = planner.window(max(each.end_round for each in group), with_reserve=with_reserve)
+    window = planner.window(max(each.end_round for each in group), limit)
     parts = [_lots(planner, each, sifted[each], number) for number, each in enumerate(group)]
     lots = Lots(*(np.concatenate(column) for column in zip(*parts, strict=True)))
     if not settle(planner.backbone.graph, _market(window), _bidders(planner, group), lots, MOST_WORK):

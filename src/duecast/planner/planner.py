@@ -24,7 +24,7 @@ from duecast.planner.prices import Prices
 from duecast.planner.rations import Allowance, Ration
 from duecast.planner.routing import Demand, Effort, Router
 from duecast.planner.sifting import Sifted, sift
-from duecast.planner.timetable import UNLIMITED, Timetable, Window
+from duecast.planner.timetable import UNLIMITED, Limit, Timetable, Window
 
 log = logging.getLogger(__name__)
 
@@ -76,10 +76,10 @@ class Planner:
         )
         self.timetable.cover(self.now_round, self.first_round + 2 * self.settings.rounds)
 
-    def window(self, end_round: int, *, with_reserve: bool = False, delay: int = 0) -> Window:
+    def window(self, end_round: int, limit: Limit = Limit.BOOKABLE, delay: int = 0) -> Window:
         self.timetable.cover(self.now_round, end_round)
         first = self.first_round + delay
-        return self.timetable.window(first, max(first, end_round), with_reserve=with_reserve)
+        return self.timetable.window(first, max(first, end_round), limit)
 
     @contextmanager
     def draft(self) -> Iterator[Draft]:
@@ -107,9 +107,9 @@ class Planner:
         finally:
             self.allowance = outer
 
-    def keep(self, draft: Draft, *, with_reserve: bool = False) -> bool:
+    def keep(self, draft: Draft, limit: Limit = Limit.BOOKABLE) -> bool:
         for promise, before in draft.before.items():
-            if problem := self._problem(promise, before, with_reserve=with_reserve):
+            if problem := self._problem(promise, before, limit.tolerated):
                 log.error("The checker rejected a plan for %s: %s.", promise.id, problem)
                 self.rejected_plans += 1
                 return False
@@ -123,10 +123,10 @@ class Planner:
         with self.draft() as draft:
             self.set_plan(promise, plan)
             is_open = np.isfinite(tolls[list(plan.routes)]).all()
-            return bool(is_open) and not self._problem(promise, draft.before[promise], with_reserve=False)
+            return bool(is_open) and not self._problem(promise, draft.before[promise], Limit.STRETCHED)
 
-    def _problem(self, promise: Promise, before: Plan, *, with_reserve: bool) -> str | None:
-        window = self.window(self.timetable.end_round, with_reserve=with_reserve)
+    def _problem(self, promise: Promise, before: Plan, limit: Limit) -> str | None:
+        window = self.window(self.timetable.end_round, limit)
         problem = delivery_problem(self.backbone.graph, promise, self.holdings[promise.dataset.id])
         return problem or capacity_problem(window, before, promise.plan)
 
@@ -171,10 +171,10 @@ class Planner:
         return found is not None
 
     def router(
-        self, promise: Promise, effort: Effort, *, with_reserve: bool = False, hopeful: bool = False, delay: int = 0
+        self, promise: Promise, effort: Effort, limit: Limit = Limit.BOOKABLE, *, hopeful: bool = False, delay: int = 0
     ) -> Router:
         """A hopeful search also uses sites that are down, from the time at which they might be back."""
-        window = self.window(promise.end_round, with_reserve=with_reserve, delay=delay)
+        window = self.window(promise.end_round, limit, delay)
         return Router(
             self.backbone,
             self.timetable,

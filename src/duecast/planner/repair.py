@@ -29,7 +29,7 @@ from duecast.planner.planner import Planner
 from duecast.planner.plans import END, FIRST, LINK, ROUND, Plan, Promise, chunks_of
 from duecast.planner.rations import Ration
 from duecast.planner.routing import THOROUGH
-from duecast.planner.timetable import overbooked, overbooked_rows
+from duecast.planner.timetable import Limit, overbooked, overbooked_rows
 
 GRACE_ROUNDS = 1
 """A booking whose chunks are not reported yet stands for this long after its round: they may be on their way."""
@@ -37,13 +37,13 @@ MOST_SALVAGE_TRIES = 8
 
 
 class Means(NamedTuple):
-    with_reserve: bool = False
+    limit: Limit = Limit.BOOKABLE
     making_room: bool = False
     hopeful: bool = False
 
 
-MILDEST, ROOMY, UTMOST = Means(), Means(with_reserve=True, making_room=True), Means(with_reserve=True, hopeful=True)
-MEANS = (MILDEST, Means(with_reserve=True), ROOMY, UTMOST)
+MILDEST, ROOMY, UTMOST = Means(), Means(Limit.CAPACITY, making_room=True), Means(Limit.CAPACITY, hopeful=True)
+MEANS = (MILDEST, Means(Limit.CAPACITY), ROOMY, UTMOST)
 
 
 class Outcome(NamedTuple):
@@ -66,7 +66,7 @@ def release(planner: Planner, datasets: set[str]) -> Iterator[None]:
         if wanted - sifted.short != promise.plan.served or not np.array_equal(sifted.bookings, bookings):
             with planner.draft() as draft:
                 planner.set_plan(promise, Plan(sifted.bookings, wanted - sifted.short))
-                planner.keep(draft, with_reserve=True)
+                planner.keep(draft, Limit.CAPACITY)
         yield
 
 
@@ -98,7 +98,7 @@ def repair(planner: Planner, *, after_fault: bool) -> Generator[None, None, Outc
 def find_damaged(planner: Planner) -> list[Promise]:
     """The promises that lack a destination, or have bookings on links that are too full or on sites that are down."""
     timetable, graph = planner.timetable, planner.backbone.graph
-    too_full = overbooked_rows(timetable.window(planner.now_round, timetable.end_round))[timetable.rows].any(axis=1)
+    too_full = overbooked_rows(timetable.window(planner.now_round, timetable.end_round, Limit.STRETCHED))[timetable.rows].any(axis=1)
     down = planner.backbone.mask(planner.down)
     suspect = set(np.flatnonzero(too_full | down[graph.tail] | down[graph.head]).tolist())
     damaged = dict.fromkeys(promise for promise in planner.promises.values() if promise.given_up)
@@ -114,8 +114,8 @@ def crossing(planner: Planner, links: set[int]) -> list[Promise]:
     return [promise for promise in planner.promises.values() if links and not links.isdisjoint(promise.plan.routes)]
 
 
-def is_overbooked(planner: Planner, promise: Promise, links: list[int], *, with_reserve: bool = False) -> bool:
-    hit = _hit(planner, promise, Means(with_reserve=with_reserve, hopeful=True))
+def is_overbooked(planner: Planner, promise: Promise, links: list[int], limit: Limit = Limit.BOOKABLE) -> bool:
+    hit = _hit(planner, promise, Means(limit, hopeful=True))
     return not set(links).isdisjoint(promise.plan.bookings[hit, LINK].tolist())
 
 
@@ -140,12 +140,12 @@ def _mend(planner: Planner, promise: Promise, wanted: frozenset[int], means: Mea
         planner.set_plan(promise, Plan(promise.plan.bookings, wanted))
         # Its own other chunks are the first to make room.
         chunks = planner.unbook(promise, promise.dataset.whole if means.making_room else broken)
-        router = planner.router(promise, THOROUGH, with_reserve=means.with_reserve, hopeful=means.hopeful)
+        router = planner.router(promise, THOROUGH, means.limit, hopeful=means.hopeful)
         if means.making_room:
-            booked = book_making_room(planner, promise, chunks, with_reserve=means.with_reserve)
+            booked = book_making_room(planner, promise, chunks, means.limit)
         else:
             booked = planner.book(promise, chunks, router)
-        return None if booked and planner.keep(draft, with_reserve=means.with_reserve) else router.stranded
+        return None if booked and planner.keep(draft, means.limit) else router.stranded
 
 
 def still_promised(planner: Planner, promises: Iterable[Promise]) -> Iterator[Promise]:
@@ -170,7 +170,7 @@ def _salvage(planner: Planner, promise: Promise) -> Iterator[None]:
         doubtful = fewer(doubtful, stranded & doubtful)
     with planner.draft() as draft:
         planner.set_plan(promise, Plan(planner.sift(promise, unhurt, safe).bookings, safe))
-        planner.keep(draft, with_reserve=True)
+        planner.keep(draft, Limit.CAPACITY)
 
 
 def is_hopeless(planner: Planner, promise: Promise) -> bool:
@@ -182,9 +182,7 @@ def is_hopeless(planner: Planner, promise: Promise) -> bool:
 def _hit(planner: Planner, promise: Promise, means: Means) -> Bools:
     """The bookings that cannot stand, by the standard of these means."""
     timetable, graph, bookings = planner.timetable, planner.backbone.graph, promise.plan.bookings
-    hit = overbooked(
-        timetable.window(planner.now_round, timetable.end_round, with_reserve=means.with_reserve), bookings
-    )
+    hit = overbooked(timetable.window(planner.now_round, timetable.end_round, means.limit.tolerated), bookings)
     dead = timetable.capacity[bookings[:, LINK], planner.now_round - timetable.origin] == 0
     hit |= dead & (bookings[:, ROUND] < planner.now_round)
     if planner.down and not means.hopeful:

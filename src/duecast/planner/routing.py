@@ -18,7 +18,7 @@ from duecast.planner.plans import Holdings, as_flags
 from duecast.planner.rations import Allowance
 from duecast.planner.steiner import hops_from, steiner_tree
 from duecast.planner.stripes import book_late, carry, numbered, parents_in, room_on
-from duecast.planner.timetable import Timetable, Window, free_bytes
+from duecast.planner.timetable import Timetable, Window, earliness, free_bytes
 
 
 class Effort(NamedTuple):
@@ -37,6 +37,8 @@ QUICK = Effort(attempts=1, trees=16, bite=3, stripes=12)
 ROUGH = Effort(attempts=1, trees=40, bite=1.5, stripes=4, polish=False)
 THOROUGH = Effort(attempts=4, trees=100, bite=2, stripes=6)
 
+EARLY = 2.0
+"""A link costs this much more for each whole window that a stripe would sit early on it, in urgent copies' way."""
 CLOSE = 0.6
 """The share of the chunks that a second attempt must have placed to be worth another."""
 TOLL = 3.0
@@ -109,10 +111,11 @@ class Router:
         holders, wanted = self._backbone.mask(sources), self._backbone.mask(sinks)
         graph, left, smallest = self._backbone.graph, len(chunks), -(-len(chunks) // self._stripes)
         detours, failures, hindrances = np.ones(len(self._free)), 0, set()
+        early = earliness(self._window, np.arange(len(self._free)), self._chunk_bytes, 2 * smallest)
         for trees in range(self._effort.trees):
             if (trees or not self._found) and self._is_cut_off(holders, wanted, left, thorough=trees > 0):
                 return False
-            tree = self._cheapest_tree(holders, wanted, detours, shallow=failures > PATIENCE // 2)
+            tree = self._cheapest_tree(holders, wanted, detours * (1 + EARLY * early), shallow=failures > PATIENCE // 2)
             if not len(tree):
                 return False
             room, parents = room_on(self._window, tree, self._chunk_bytes), parents_in(graph, tree)
@@ -121,6 +124,7 @@ class Router:
                 self._book(
                     tree, numbered(book_late(room, tree, parents, self._window.first, left - count, left), chunks)
                 )
+                early[tree] = earliness(self._window, tree, self._chunk_bytes, 2 * smallest)
                 left, failures, self.placed = left - count, 0, self.placed + count
             if not left:
                 return True

@@ -22,8 +22,23 @@ def test_a_link_is_sold_to_the_last_chunk_and_no_further() -> None:
 
 
 def test_each_hop_costs_a_round() -> None:
-    assert Stage("a-b b-c c-d").ask("a", "d", 640, 120).state == "active"
-    assert Stage("a-b b-c c-d").ask("a", "d", 641, 120).state == "refused"
+    assert Stage("a-b b-c c-d", elbow_room=0).ask("a", "d", 640, 120).state == "active"
+    assert Stage("a-b b-c c-d", elbow_room=0).ask("a", "d", 641, 120).state == "refused"
+
+
+def test_elbow_room_makes_up_for_hops_and_takes_at_most_a_third_of_the_reserve() -> None:
+    assert Stage("a-b b-c c-d").ask("a", "d", 680, 120).state == "active"
+    assert Stage("a-b b-c c-d").ask("a", "d", 681, 120).state == "refused"
+    assert Stage("a-b b-c c-d", elbow_room=0.5).ask("a", "d", 694, 120).state == "refused"
+
+
+def test_elbow_room_never_adds_to_what_is_promised_across_a_cut() -> None:
+    stage = Stage("a-b b-c")
+    stage.promise("a", "c", 760, 120)  # 85 in each of nine rounds, which leaves one round on each link empty
+    refusal = stage.ask("a", "b", 41, 120).refusal
+    assert refusal
+    assert (refusal.kind, refusal.bottleneck) == ("does_not_fit", (("a", "b"),))
+    stage.promise("a", "b", 40, 120)
 
 
 def test_a_large_copy_takes_several_trees() -> None:
@@ -186,10 +201,10 @@ def test_an_unknown_dataset_is_named() -> None:
 def test_a_burst_of_refusals_gets_only_a_few_long_searches(monkeypatch: pytest.MonkeyPatch) -> None:
     """Each can take half a second. Twenty in a row once kept other answers waiting for 13 s."""
     searches: list[float] = []
-    stage = Stage("a-b")
+    stage = Stage("a-b b-c c-d")  # too many hops, which no cut can prove
     monkeypatch.setattr("duecast.planner.admission.book_making_room", lambda *_: searches.append(stage.now_s))
     for _ in range(2):
         for _ in range(10):
-            assert stage.ask("a", "b", 900, 120).state == "refused"
+            assert stage.ask("a", "d", 700, 120).state == "refused"
         stage.wait(3)
     assert searches == [START_S] * 3 + [START_S + 3]

@@ -15,7 +15,7 @@ from duecast.model.dataset import Dataset
 from duecast.model.settings import Policy
 from duecast.model.units import as_datetime, format_size, format_time
 from duecast.planner.admission import ASAP, OFFER, admit, earliest, most_destinations
-from duecast.planner.cuts import Cut, CutProof, narrow_cuts, prove
+from duecast.planner.cuts import Cut, CutProof, Prover, narrow_cuts
 from duecast.planner.planner import Planner
 from duecast.planner.plans import NO_PLAN, Plan, Promise
 from duecast.planner.policies import objection
@@ -43,25 +43,27 @@ class Answers:
         planner, finish = self._planner, Finish(self._planner, ask.dataset, ask.destinations)
         end_round = self._horizon if ask.deadline_s is None else min(self._horizon, finish.end_round(ask.deadline_s))
         promise = Promise(ask.id, ask.dataset, ask.destinations, end_round)
-        refusal = self._obstacle(promise)
+        refusal, prover = self._obstacle(promise), Prover(planner)
         if refusal is None:
             delay, planned = max(0, claimed_round - planner.first_round), None
             if ask.deadline_s is None:
-                planned = earliest(planner, replace(promise, end_round=0), self._horizon, ASAP._replace(delay=delay))
+                planned = earliest(
+                    planner, replace(promise, end_round=0), self._horizon, ASAP._replace(delay=delay), prover
+                )
             elif delay and claimed_round < end_round:
-                planned = most_destinations(planner, promise, ASAP._replace(delay=delay))
+                planned = most_destinations(planner, promise, ASAP._replace(delay=delay), prover)
             if planned and planned.destinations == promise.destinations:
                 promise.end_round = self._remember(planned).end_round
             elif delay:
                 return Refusal("no_plan_found", REPAIRING)
-            verdict = admit(planner, promise, self._offers.get(_offer_key(promise)), dry_run=dry_run)
+            verdict = admit(planner, promise, self._offers.get(_offer_key(promise)), dry_run=dry_run, prover=prover)
             if verdict.objection:
                 return Refusal("policy", f"policy: {verdict.objection}")
             if verdict:
                 as_asked = ask.deadline_s is not None and promise.end_round == finish.end_round(ask.deadline_s)
                 return ask.deadline_s if ask.deadline_s and as_asked else finish.promised_s(promise.end_round)
-            refusal = self._no_room(promise, ask.deadline_s or finish.promised_s(end_round))
-        return msgspec.structs.replace(refusal, offer=self._offer(promise, finish))
+            refusal = self._no_room(promise, ask.deadline_s or finish.promised_s(end_round), verdict.proof)
+        return msgspec.structs.replace(refusal, offer=self._offer(promise, finish, prover))
 
     @property
     def _horizon(self) -> int:
@@ -92,18 +94,18 @@ class Answers:
             )
         return None
 
-    def _no_room(self, promise: Promise, deadline_s: float) -> Refusal:
+    def _no_room(self, promise: Promise, deadline_s: float, proof: CutProof | None) -> Refusal:
         planner = self._planner
         if promise.end_round <= planner.first_round:
             return Refusal("too_soon", f"nothing can be planned, sent and verified by {format_time(deadline_s)}")
-        cuts = narrow_cuts(planner, promise, planner.window(promise.end_round), promise.dataset.whole)
-        proof = prove(planner, promise, cuts)
+        window = planner.window(promise.end_round)
+        cuts = [proof.cut] if proof else narrow_cuts(planner, promise, window, promise.dataset.whole)
         proof = proof if proof and self._is_firm(proof) else None
         if not cuts:
             return Refusal(
                 "no_plan_found", f"no plan was found that reaches every destination by {format_time(deadline_s)}"
             )
-        cut = proof.cut if proof else cuts[0]
+        cut = cuts[0]
         reason = (
             f"{self._describe(cut)} can take {format_size(cut.free_bytes)} more by {format_time(deadline_s)}, "
             f"and this needs {format_size(cut.needed_bytes)}"
@@ -137,10 +139,10 @@ class Answers:
             claims=tuple(Claim(*claim) for claim in proof.claims),
         )
 
-    def _offer(self, promise: Promise, finish: Finish) -> Offer | None:
+    def _offer(self, promise: Promise, finish: Finish, prover: Prover) -> Offer | None:
         planner, unable = self._planner, self._unable(promise)
-        later = None if unable else earliest(planner, promise, self._horizon, OFFER)
-        fewer = most_destinations(planner, replace(promise, destinations=promise.destinations - unable), OFFER)
+        later = None if unable else earliest(planner, promise, self._horizon, OFFER, prover)
+        fewer = most_destinations(planner, replace(promise, destinations=promise.destinations - unable), OFFER, prover)
         later, fewer = (each if each and self._allowed(each) else None for each in (later, fewer))
         if not (later or fewer):
             return None

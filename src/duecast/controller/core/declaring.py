@@ -10,6 +10,7 @@ from duecast.planner.planner import Planner
 from duecast.planner.plans import Promise
 from duecast.planner.rations import Ration
 from duecast.planner.repair import MILDEST, Means, crossing, is_overbooked, try_to_mend
+from duecast.planner.timetable import Limit
 
 MOST_DECLARATIONS = 64
 """In force for one link."""
@@ -63,7 +64,7 @@ class Declaring:
 
     def _try(self, declaration: Declaration, *, keep: bool, quick: bool = False) -> tuple[list[str], list[str], bool]:
         """Which promises would have to move, which cannot, and whether the moves were kept. A quick try stops early."""
-        planner, failure = self._planner, self._change.failure
+        planner = self._planner
         promises = [each for each in crossing(planner, set(self.links)) if not is_overbooked(planner, each, self.links)]
         for link, record in self._records(declaration).items():
             self._capacity.try_out(link, record, self._now_s)
@@ -74,18 +75,23 @@ class Declaring:
                 for promise in promises:
                     if not (quick and hurt) and not self._move(promise, ration):
                         hurt.append(promise)
-                hurt = [each for each in hurt if is_overbooked(planner, each, self.links, with_reserve=failure)]
+                hurt = [each for each in hurt if is_overbooked(planner, each, self.links, self._limit)]
                 kept = keep and not hurt and planner.keep(draft)
                 return [each.id for each in draft.before if each not in hurt], [each.id for each in hurt], kept
         finally:
             for link in self.links:
                 self._capacity.try_out(link, self._capacity.record(link), self._now_s)
 
+    @property
+    def _limit(self) -> Limit:
+        """Only a failure may take the reserve."""
+        return Limit.CAPACITY if self._change.failure else Limit.BOOKABLE
+
     def _move(self, promise: Promise, ration: Ration) -> bool:
         if not is_overbooked(self._planner, promise, self.links):
             return True
         self._mends += 1
-        means = MILDEST, Means(with_reserve=self._change.failure, making_room=True)
+        means = MILDEST, Means(self._limit, making_room=True)
         return any(try_to_mend(self._planner, promise, promise.plan.served, each, ration) for each in means)
 
     def _earliest_start_s(self) -> float:
