@@ -40,7 +40,7 @@ class Settings(Struct, frozen=True, kw_only=True):
     reserve: float = 0.15
     """The share of that payload which is never promised. It carries work ahead, and repairs after a fault."""
     elbow_room: float = 0.05
-    """How far a newcomer's bookings may reach into the reserve, if every cut keeps its reserve whole. At most a third."""
+    """How far single bookings may reach into the reserve, if every cut keeps all of it. At most a third of it."""
     horizon_slots: int = 2016
     """Nothing is booked further ahead. A later deadline gets an earlier promise."""
     ahead_slots: int = 12

@@ -106,7 +106,7 @@ class Prover:
             return None
         cells = cut.links, slice(first - timetable.origin, None)
         bookable = timetable.bookable[cells].sum(axis=0).cumsum()
-        # Promises claim no more than they have booked, so there is no proof once the links have had room for the newcomer.
+        # Promises claim no more than they have booked, so there is no proof once the links have had enough room.
         short = np.flatnonzero(bookable - timetable.booked[cells].sum(axis=0).cumsum() < cut.needed_bytes)
         last_round = first + 1 + int(short[-1]) if len(short) else first
         if last_round < newcomer.end_round:

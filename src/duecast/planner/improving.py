@@ -58,12 +58,12 @@ def _move(planner: Planner, promise: Promise) -> None:
     with planner.draft() as draft:
         chunks = planner.unbook(promise, promise.dataset.whole & ~chunks_of(before.until(planner.first_round)))
         free = free_bytes(planner.window(promise.end_round), np.arange(planner.timetable.links), 1)
-        prices = (
-            planner.prices.scarcity / (free + CUSHION_CHUNKS * promise.dataset.chunk_bytes) ** planner.prices.steepness
-        )
-        if planner.book(promise, chunks, planner.router(promise, QUICK, LIMIT)):
-            if _cost(planner, promise, promise.plan, prices) < WORTH_MOVING * _cost(planner, promise, before, prices):
-                planner.keep(draft)
+        cushioned = free + CUSHION_CHUNKS * promise.dataset.chunk_bytes
+        prices = planner.prices.scarcity / cushioned**planner.prices.steepness
+        worth_paying = WORTH_MOVING * _cost(planner, promise, before, prices)
+        booked = planner.book(promise, chunks, planner.router(promise, QUICK, LIMIT))
+        if booked and _cost(planner, promise, promise.plan, prices) < worth_paying:
+            planner.keep(draft)
 
 
 def _cost(planner: Planner, promise: Promise, plan: Plan, prices: Floats) -> float:

@@ -115,13 +115,14 @@ class Timetable:
         return self._steady_rows[size_bytes]
 
     def _less(self, size_bytes: int, reserve: float) -> Ints:
-        """Room for 20.5 chunks would waste half a chunk in every round. If the reserve allows, it is 20 and 21 in turn."""
+        """Room for 20.5 chunks would waste half a chunk in every round. If it can, it gives 20 and 21 in turn."""
         chunk_bytes, even = self._settings.chunk_bytes, int(size_bytes * (1 - reserve))
         if min(even, size_bytes - even) < 2 * chunk_bytes:
             return np.full(self.booked.shape[1], even)
         rounds = np.arange(self.booked.shape[1] + 1) + self.origin % _TURN
         steps = even % chunk_bytes * _TURN // chunk_bytes * rounds
-        return (even // chunk_bytes + np.diff(steps // _TURN)) * chunk_bytes
+        row: Ints = (even // chunk_bytes + np.diff(steps // _TURN)) * chunk_bytes
+        return row
 
     def window(self, first: int, end: int, limit: Limit = Limit.BOOKABLE) -> Window:
         assert self.origin <= first <= end <= self.end_round, "call cover() first"
