@@ -5,13 +5,12 @@ from collections.abc import Iterator
 
 import numpy as np
 
-from duecast.planner import routing
 from duecast.planner.kernel import Floats, Ints, kernel
 from duecast.planner.planner import Planner
 from duecast.planner.plans import END, FIRST, LINK, ROUND, Plan, Promise, chunks_of
 from duecast.planner.repair import still_promised
-from duecast.planner.routing import QUICK
-from duecast.planner.timetable import Limit, free_bytes
+from duecast.planner.routing import EARLY, QUICK
+from duecast.planner.timetable import free_bytes
 
 MOVES = 40
 """Promises that are looked at again in each slot, if every link is full. With room to spare, moving gains nothing."""
@@ -23,7 +22,6 @@ WORTH_MOVING = 0.99
 LEAST_SLOTS_LEFT = 3
 CUSHION_CHUNKS = 20
 """Keeps the cost of a full link finite."""
-LIMIT = Limit.BOOKABLE
 
 
 def improve(planner: Planner) -> Iterator[None]:
@@ -61,13 +59,13 @@ def _move(planner: Planner, promise: Promise) -> None:
         cushioned = free + CUSHION_CHUNKS * promise.dataset.chunk_bytes
         prices = planner.prices.scarcity / cushioned**planner.prices.steepness
         worth_paying = WORTH_MOVING * _cost(planner, promise, before, prices)
-        booked = planner.book(promise, chunks, planner.router(promise, QUICK, LIMIT))
+        booked = planner.book(promise, chunks, planner.router(promise, QUICK))
         if booked and _cost(planner, promise, promise.plan, prices) < worth_paying:
             planner.keep(draft)
 
 
 def _cost(planner: Planner, promise: Promise, plan: Plan, prices: Floats) -> float:
-    return _spend(plan.bookings, prices, promise.end_round, routing.EARLY / (promise.end_round - planner.first_round))
+    return _spend(plan.bookings, prices, promise.end_round, EARLY / (promise.end_round - planner.first_round))
 
 
 @kernel
