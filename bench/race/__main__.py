@@ -1,6 +1,6 @@
 """One contender, one run, on the 40-site backbone at 10 Mbit/s. See journal/race.md.
 
-python -m bench.race duecast|rclone|swarm|near-swarm one|mix MEGABYTES [SEED]
+python -m bench.race duecast|lax|rclone|swarm|near-swarm one|mix MEGABYTES [SEED]
 
 Hashing at the source is done before the clock starts. Bytes are the kernel's, headers and acknowledgements included.
 """
@@ -17,15 +17,22 @@ from duecast.model.api import Submission
 from tests.cluster.witness import promised_s, recorded
 
 
-def duecast(folder: Path, copies: list[Copy]) -> Finish:
-    """Each copy asks for the earliest promise."""
+def duecast(folder: Path, copies: list[Copy], *, lax: bool) -> Finish:
+    """Each copy asks for the earliest promise, or if `lax` for one that is forty times as far off as its limit."""
     with Lab(TOPOLOGY, SETTINGS, folder, controllers=1, members=1) as lab:
         assert not lab.why_not_shaped
         lab.start()
         datasets = [lab.client.publish(copy.source, copy.write(lab.layout.root(copy.source))) for copy in copies]
         before, start_s = lab.links.sent_bytes(), time.time()
         views = [
-            lab.client.submit(Submission(dataset=dataset.id, destinations=copy.destinations, asap=True))
+            lab.client.submit(
+                Submission(
+                    dataset=dataset.id,
+                    destinations=copy.destinations,
+                    asap=not lax,
+                    within_s=40 * copy.limit_s if lax else None,
+                )
+            )
             for copy, dataset in zip(copies, datasets, strict=True)
         ]
         print("promised after", ", ".join(f"{promised_s(view) - start_s:.1f} s" for view in views))
@@ -39,8 +46,8 @@ def duecast(folder: Path, copies: list[Copy]) -> Finish:
 
 def main(folder: Path, contender: str, kind: str, megabytes: str, seed: str = "1") -> None:
     copies = draw(kind, int(megabytes) * 10**6, int(seed))
-    if contender == "duecast":
-        finish = duecast(folder, copies)
+    if contender in ("duecast", "lax"):
+        finish = duecast(folder, copies, lax=contender == "lax")
     elif contender == "rclone":
         finish = rclone(Track(folder, copies))
     else:

@@ -4,8 +4,7 @@ Nothing is promised on the strength of it. It is planned like bookings, one hop 
 first each link works ahead on its own bookings, and then it carries anything that a site needs and a neighbour holds.
 Both go earliest deadline first. The second is where finished receivers feed the others.
 
-On a quiet backbone, a copy to most of the sites is *spread* as a swarm would: the rarest chunks go first, and the
-sites that it does not involve pass it on too. See journal/race.md.
+A copy that is spread (see `spreading`) then also goes to the sites that do not need it.
 """
 
 from collections import Counter, defaultdict
@@ -19,11 +18,10 @@ from duecast.model.orders import Fetch
 from duecast.planner.planner import Planner
 from duecast.planner.plans import Promise
 from duecast.planner.routing import by_holders
+from duecast.planner.spreading import Swarm, is_quiet, spreading_links
 from duecast.planner.steiner import FAR, hops_from, steiner_tree
 
 PROMISES_PER_STEP = 200
-FEW_PROMISES = 12
-"""With no more than these, the backbone counts as quiet."""
 LATE_TREES = 8
 """For each promise with a destination that was given up."""
 
@@ -42,7 +40,7 @@ class Fill:
     relays: defaultdict[str, set[int]] = field(default_factory=lambda: defaultdict(set))
     """For each dataset, the sites that help to spread it, or to serve a destination that was given up."""
     spread_bytes: Counter[int] = field(default_factory=Counter)
-    """What each site is sent only to pass it on. No booking holds the space for that."""
+    """What each site may be sent only to pass it on. No booking holds the space for that."""
 
 
 @dataclass
@@ -56,7 +54,8 @@ class _Flow:
     """Held, or on its way."""
     routes: dict[int, Chunks]
     """For each link, as booked."""
-    spread: bool
+    swarm: Swarm | None
+    """If it is spread."""
     needs: dict[int, Chunks] = field(default_factory=dict)
     """For each site, over any of its links. Worked out when it is first wanted."""
 
@@ -70,6 +69,7 @@ def fill(planner: Planner, end_round: int) -> Generator[None, None, Fill]:
             yield
     for round_ in range(filler.fill.first_round, end_round):
         yield from filler.fill_round(round_)
+    filler.let_go()
     return filler.fill
 
 
@@ -84,7 +84,7 @@ class _Filler:
         self._least_chunk_bytes = min((each.dataset.chunk_bytes for each in planner.promises.values()), default=0)
         self._open_out: defaultdict[int, list[int]] = defaultdict(list)
         """For each site, its links that still had room when this pass began."""
-        self._arriving: list[tuple[_Flow, int, int]] = []
+        self._arriving: list[tuple[_Flow, int]] = []
         self.fill = Fill(
             planner.now_round, end_round, used_bytes=[0] * len(self._rows), idle_bytes=[0] * len(self._rows)
         )
@@ -99,14 +99,21 @@ class _Filler:
             for link, chunks in late_routes(self._planner, promise):
                 routes[link] = routes.get(link, 0) | chunks
                 self.fill.relays[promise.dataset.id].add(self._backbone.heads[link])
-        # Most of the sites, so that the others can at worst double its traffic.
-        wide = 2 * len(promise.destinations) > len(self._backbone.names)
-        spread = wide and len(self._planner.promises) <= FEW_PROMISES
-        flow = _Flow(promise, *self._datasets[promise.dataset.id], routes, spread)
+        flow = _Flow(promise, *self._datasets[promise.dataset.id], routes, None)
+        if links := spreading_links(self._planner, promise):
+            self._spread(flow, links)
         self._flows.append(flow)
         if promise.plan.first_round < end_round:
             for link, round_, first, end in promise.plan.until(end_round).tolist():
                 self._booked[max(round_, self.fill.first_round)].append((flow, link, span(first, end)))
+
+    def _spread(self, flow: _Flow, links: list[int]) -> None:
+        dataset = flow.promise.dataset
+        flow.swarm = Swarm(self._planner, flow.promise, links, flow.coming, self.fill.end_round)
+        flow.routes = flow.routes | {link: dataset.whole for link in links if link in flow.routes}
+        for site in {self._backbone.heads[link] for link in links} - flow.promise.plan.served:
+            self.fill.relays[dataset.id].add(site)
+            self.fill.spread_bytes[site] += dataset.bytes_in(dataset.whole & ~flow.held.get(site, 0))
 
     def fill_round(self, round_: int) -> Generator[None, None, None]:
         timetable = self._planner.timetable
@@ -122,13 +129,9 @@ class _Filler:
             self._send(flow, link, chunks & ~flow.coming.get(self._backbone.heads[link], 0))
         yield from self._work_ahead(round_, self._along_routes)
         yield from self._work_ahead(round_, self._from_any_neighbour)
-        if len(self._flows) <= FEW_PROMISES:
-            planned = len(self._arriving)
+        if is_quiet(self._planner):
             yield from self._work_ahead(round_, self._to_any_site)
-            for flow, site, size_bytes in self._arriving[planned:]:
-                self.fill.relays[flow.promise.dataset.id].add(site)
-                self.fill.spread_bytes[site] += size_bytes
-        for flow, site, _ in self._arriving:
+        for flow, site in self._arriving:
             flow.held[site] = flow.coming[site]
         self._arriving.clear()
         for link in range(timetable.links):
@@ -146,7 +149,7 @@ class _Filler:
             for link, chunks in options(flow):
                 if ready := chunks & flow.held[tails[link]] & ~flow.coming.get(heads[link], 0):
                     most = max(0, min(room[row] for row in self._rows[link]) // dataset.chunk_bytes)
-                    ready = self._rarest(flow, heads[link], ready, most) if flow.spread else lowest(ready, most)
+                    ready = flow.swarm.choose(heads[link], ready, most) if flow.swarm else lowest(ready, most)
                     self._send(flow, link, ready)
                     self.fill.fetches[link] += [Fetch(dataset.id, *run, round_, False) for run in runs(ready)]
             if not count % PROMISES_PER_STEP:
@@ -165,34 +168,25 @@ class _Filler:
         return ((link, flow.needs[heads[link]]) for link in links if heads[link] in flow.needs)
 
     def _to_any_site(self, flow: _Flow) -> Iterator[tuple[int, Chunks]]:
-        """Not over a site's thin links. They would add little, and their other direction is what limits somebody."""
-        if not flow.spread:
-            return
-        planner, backbone = self._planner, self._backbone
-        roomy = planner.room_bytes() >= 2 * sum(each.promise.dataset.size_bytes for each in self._flows)
-        capacity = planner.timetable.capacity[:, planner.first_round - planner.timetable.origin].tolist()
-        for link in [link for site in flow.held for link in self._open_out[site]]:
-            site = backbone.heads[link]
-            thin = 2 * capacity[link] < max(capacity[other] for other in backbone.links_into[site])
-            if roomy[site] and site not in planner.down and not thin:
-                yield link, flow.promise.dataset.whole
+        dataset, tails = flow.promise.dataset, self._backbone.tails
+        for link in flow.swarm.links if flow.swarm else ():
+            if tails[link] in flow.held and self._room[link] >= dataset.chunk_bytes:
+                yield link, dataset.whole
 
-    def _rarest(self, flow: _Flow, receiver: int, ready: Chunks, most: int) -> Chunks:
-        """First what only one site has, then what only one neighbour has. Else parallel links carry the same."""
-        neighbours = [self._backbone.tails[link] for link in self._backbone.links_into[receiver]]
-        picked = 0
-        for sites in flow.coming, neighbours, ():
-            once = twice = 0
-            for chunks in (flow.coming.get(site, 0) for site in sites):
-                once, twice = once | chunks, twice | once & chunks
-            picked |= lowest(ready & ~twice & ~picked, most - picked.bit_count())
-        return picked
+    def let_go(self) -> None:
+        """A real mover need not wait a round to pass a chunk on. So last of all, it may take whatever is there."""
+        for flow in self._flows:
+            dataset = flow.promise.dataset
+            for link in flow.swarm.links if flow.swarm else ():
+                self.fill.fetches[link].append(Fetch(dataset.id, 0, dataset.chunks, self.fill.end_round, False))
 
     def _send(self, flow: _Flow, link: int, chunks: Chunks) -> None:
         if chunks:
             receiver = self._backbone.heads[link]
+            if flow.swarm:
+                flow.swarm.copies.add(chunks)
             flow.coming[receiver] = flow.coming.get(receiver, 0) | chunks
-            self._arriving.append((flow, receiver, chunks.bit_count() * flow.promise.dataset.chunk_bytes))
+            self._arriving.append((flow, receiver))
             self.fill.gains[flow.promise.dataset.id][link] += chunks.bit_count()
             for row in self._rows[link]:
                 self._room[row] -= chunks.bit_count() * flow.promise.dataset.chunk_bytes

@@ -44,3 +44,12 @@ def test_a_site_that_only_helps_leaves_its_thin_links_alone() -> None:
     stage.promise("s", "a b c", 2000, 10_000)
     stage.wait(stage.settings.slot_s)
     assert {pull.neighbour for pull in stage.orders["x"].pulls if pull.fetches} == {"s", "c"}
+
+
+def test_a_copy_with_a_far_deadline_starts_at_once_and_may_take_whatever_a_neighbour_has() -> None:
+    stage = Stage(WHEEL)
+    stage.wait(1.1 * stage.settings.slot_s)
+    stage.promise("s", "a b c", 2000, 10_000)
+    stage.wait(0.1 * stage.settings.slot_s)
+    assert all(first_fetches(stage, site) for site in "abcx")
+    assert [(pull.fetches[-1].first, pull.fetches[-1].end) for pull in stage.orders["b"].pulls] == [(0, 2000)] * 3

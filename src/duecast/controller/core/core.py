@@ -92,6 +92,7 @@ class Core:
         else:
             record.promised_s, record.deadline_s = answer, ask.deadline_s or answer
             self._outbox.tell(now_s, "accepted", f"{asked}, by {format_time(answer)}", request=id_, who=caller.name)
+            self._replanner.note_promise()
         self._requests.add(record)
         return self.request(id_, now_s)
 

@@ -12,6 +12,7 @@ from duecast.planner.filling import fill
 from duecast.planner.improving import improve
 from duecast.planner.planner import Planner
 from duecast.planner.repair import find_damaged, is_hopeless, release, repair, still_promised
+from duecast.planner.spreading import is_quiet
 
 
 class Replanner:
@@ -29,7 +30,7 @@ class Replanner:
         self._slot: int | None = None
         """In which the last replan began."""
         self._faults = self._faults_repaired = 0
-        self._now_s = 0.0
+        self._now_s, self._newcomer = 0.0, False
         self.repairing_since_s = math.inf
         self._depleted: set[str] = set()
         self._claimed_round: int | None = None
@@ -56,6 +57,10 @@ class Replanner:
             self._claimed_round = max((each.end_round for each in curable), default=0)
         return self._claimed_round
 
+    def note_promise(self) -> None:
+        """On a quiet backbone its work ahead should not wait for the next slot. A busy one has enough to do."""
+        self._newcomer |= is_quiet(self._planner)
+
     def step(self, now_s: float) -> bool:
         """Returns whether there was anything to do."""
         self._now_s = now_s
@@ -63,10 +68,10 @@ class Replanner:
             self.repairing_since_s = min(self.repairing_since_s, now_s)
         if self._steps is None:
             slot = self._planner.now_round // self._planner.settings.rounds
-            if self._sites.awaited or (slot == self._slot and not self.repairing):
+            if self._sites.awaited or (slot == self._slot and not self.repairing and not self._newcomer):
                 return False
             self._steps = self._replan(routine=slot != self._slot)
-            self._slot = slot
+            self._slot, self._newcomer = slot, False
         if next(self._steps, True):
             self._steps = None
         return True
