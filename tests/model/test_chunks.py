@@ -4,7 +4,7 @@ from hypothesis import strategies as st
 from duecast.model.chunks import from_runs, lowest, runs
 from duecast.model.dataset import Dataset
 
-numbers = st.sets(st.integers(0, 200))
+numbers = st.sets(st.integers(0, 200)) | st.sets(st.integers(0, 200)).map(set(range(0, 200, 3)).symmetric_difference)
 
 
 def as_chunks(members: set[int] | list[int]) -> int:

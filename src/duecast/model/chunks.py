@@ -3,10 +3,12 @@
 A dataset has at most MAX_CHUNKS chunks, which keeps a set under 8 kB. On the wire a set is its runs.
 """
 
+import re
 from collections.abc import Iterable, Iterator
 from typing import TypeAlias
 
 MAX_CHUNKS = 1 << 16
+_FEW_RUNS = 32
 
 Chunks: TypeAlias = int
 Run: TypeAlias = tuple[int, int]
@@ -25,11 +27,15 @@ def from_runs(runs: Iterable[Run]) -> Chunks:
 
 
 def runs(chunks: Chunks) -> Iterator[Run]:
-    while chunks:
+    """Each of the first few costs a pass over the whole set. All the rest together cost one slower pass."""
+    for _ in range(_FEW_RUNS):
+        if not chunks:
+            return
         lowest_bit = chunks & -chunks
         carried = chunks + lowest_bit  # the carry clears the lowest run and sets the bit after it
         yield lowest_bit.bit_length() - 1, (carried & -carried).bit_length() - 1
         chunks &= carried
+    yield from (ones.span() for ones in re.finditer("1+", f"{chunks:b}"[::-1]))
 
 
 def lowest(chunks: Chunks, count: int) -> Chunks:

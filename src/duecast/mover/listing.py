@@ -55,7 +55,7 @@ def read_listing(read: Callable[[int], bytes], manifest: Manifest) -> Iterator[E
     last_names: list[bytes] = []  # for each open folder, the name of its latest child
     segments, pack_bytes, left_bytes = iter(manifest.segments), 0, manifest.listing_bytes
     for number in range(manifest.files):
-        entry = _read_entry(read)
+        entry = read_entry(read)
         left_bytes -= _HEAD.size + len(entry.name) + len(entry.target)
         if number:
             _check_place(entry, last_names)
@@ -72,7 +72,7 @@ def read_listing(read: Callable[[int], bytes], manifest: Manifest) -> Iterator[E
         raise Invalid("listing", "does not add up to the manifest")
 
 
-def _read_entry(read: Callable[[int], bytes]) -> Entry:
+def read_entry(read: Callable[[int], bytes]) -> Entry:
     try:
         kind, depth, mode, mtime_ns, size_bytes, name_bytes, target_bytes = _HEAD.unpack(read(_HEAD.size))
         entry = Entry(Kind(kind), depth, mode, mtime_ns, size_bytes, read(name_bytes), read(target_bytes))

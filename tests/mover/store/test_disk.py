@@ -10,7 +10,7 @@ import pytest
 from duecast.model.chunks import span
 from duecast.model.errors import Conflict, Invalid
 from duecast.mover.listing import overhead_bytes
-from duecast.mover.store import survey
+from duecast.mover.store import index, parts, survey
 from duecast.mover.store.disk import DiskStore, open_store
 from duecast.mover.store.files import delete_tree
 from duecast.mover.store.interface import BLOCK_BYTES, Copy, Damaged
@@ -211,3 +211,31 @@ def test_a_store_of_another_format_is_refused_and_left_alone(original: Copy, tmp
     with pytest.raises(Invalid, match="has format-2, and this mover reads format-1"), open_store(folder, []):
         pass
     assert describe(folder) == before
+
+
+@pytest.mark.parametrize(("page_entries", "pack_file_bytes"), [(1, 1), (2, 1000), (7, 4096)])
+def test_pages_of_the_index_and_files_of_the_pack_change_nothing(
+    store: DiskStore, root: Path, monkeypatch: pytest.MonkeyPatch, page_entries: int, pack_file_bytes: int
+) -> None:
+    awkward_tree(root, tiny_files=min(pack_file_bytes, 150))
+    with open_store(root.parent / "plain", [root]) as plain:
+        expected = plain.publish(str(root), "n", CHUNK_BYTES).manifest
+    monkeypatch.setattr(index, "PAGE_ENTRIES", page_entries)
+    monkeypatch.setattr(parts, "PACK_FILE_BYTES", pack_file_bytes)
+    source = store.publish(str(root), "n", CHUNK_BYTES)
+    assert source.manifest == expected
+    with open_store(root.parent / "target", []) as target:
+        copy = fill(target.create(source.manifest), source)
+        assert max(path.stat().st_size for path in root.parent.glob("target/datasets/*/pack*")) == pack_file_bytes
+        assert copy.land(1.0)
+        assert describe(Path(copy.location)) == describe(root)
+        assert not list(root.parent.glob("target/datasets/*/pack*"))
+
+
+def test_a_listing_that_changes_after_it_was_checked_is_not_followed(original: Copy, root: Path) -> None:
+    list(original.read(0))
+    index._files_on.cache_clear()
+    listing = next(root.parent.glob("source/datasets/*/listing"))
+    listing.write_bytes(listing.read_bytes().replace(b"deep", b"../."))
+    with pytest.raises(Damaged, match="listing has changed"):
+        list(original.read(0))

@@ -238,6 +238,8 @@ class DiskCopy:
                 self._save(0, self.dataset.whole)
                 self._drop_parts()
                 self._note_fingerprint()
+        if tree := self._home.tree:
+            tree.index()  # now, or with millions of files the first neighbour to ask would give up waiting
 
     def retire(self) -> None:
         """Its folder may soon be another copy's, so work that is still under way must not note anything there."""
@@ -261,7 +263,7 @@ class DiskCopy:
 
     def _check_again(self, until_s: float) -> Chunks:
         """The pack and the listing are read anyway, and always checked. Segments are, as far as time allows."""
-        in_segments = (1 << self._parts.starts[-3] // self.dataset.chunk_bytes) - 1
+        in_segments = (1 << self._parts.pack_offset // self.dataset.chunk_bytes) - 1
         damaged = damaged_among(self.dataset.whole & ~in_segments, self, self._parts.read)
         return damaged | damaged_among(in_segments, self, self._parts.read, lambda: time.monotonic() > until_s)
 

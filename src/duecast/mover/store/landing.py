@@ -5,9 +5,9 @@ simply be thrown away after a crash.
 """
 
 import os
-from collections.abc import Iterator, Sequence
+from collections.abc import Generator, Iterator, Sequence
+from contextlib import closing
 from pathlib import Path
-from typing import BinaryIO
 
 from duecast.mover.listing import Entry, Kind, read_listing
 from duecast.mover.manifest import Manifest
@@ -20,10 +20,10 @@ FEW_FILES = 64
 
 def build_tree(top: Path, manifest: Manifest, parts: Sequence[Path]) -> None:
     """Durable when it returns. Raises Invalid for a listing that is not safe, having written only below `top`."""
-    *segments, pack_path, listing_path = parts
-    pack_path.touch()
+    segments, packs = parts[: len(manifest.segments)], parts[len(manifest.segments) : -1]
+    packs[-1].touch()
     top.mkdir(0o700)
-    with listing_path.open("rb") as listing, pack_path.open("rb") as pack, opened(top, FOLDER) as top_folder:
+    with parts[-1].open("rb") as listing, closing(_blocks_of(packs)) as pack, opened(top, FOLDER) as top_folder:
         entries = read_listing(listing.read, manifest)
         builder = _Builder(entries, iter(segments), pack, sync_each=manifest.files <= FEW_FILES)
         builder.fill(top_folder)
@@ -31,10 +31,19 @@ def build_tree(top: Path, manifest: Manifest, parts: Sequence[Path]) -> None:
             sync_filesystem(top_folder)
 
 
+def _blocks_of(paths: Sequence[Path]) -> Generator[memoryview, None, None]:
+    for path in paths:
+        with path.open("rb", buffering=0) as file:
+            while block := file.read(BLOCK_BYTES):
+                yield memoryview(block)
+
+
 class _Builder:
-    def __init__(self, entries: Iterator[Entry], segments: Iterator[Path], pack: BinaryIO, *, sync_each: bool) -> None:
+    def __init__(
+        self, entries: Iterator[Entry], segments: Iterator[Path], pack: Iterator[memoryview], *, sync_each: bool
+    ) -> None:
         self._entries, self._segments, self._pack, self._sync_each = entries, segments, pack, sync_each
-        self._next = next(entries, None)
+        self._next, self._block = next(entries, None), memoryview(b"")
 
     def _take(self) -> Entry:
         entry, self._next = self._next, next(self._entries, None)
@@ -70,12 +79,13 @@ class _Builder:
                 self._finish(file, entry)
 
     def _unpack(self, file: int, size_bytes: int) -> None:
-        for offset in range(0, size_bytes, BLOCK_BYTES):
-            wanted_bytes = min(BLOCK_BYTES, size_bytes - offset)
-            block = self._pack.read(wanted_bytes)
-            if len(block) != wanted_bytes:
+        offset = 0
+        while offset < size_bytes:
+            if not (block := self._block or next(self._pack, self._block)):
                 raise Damaged("the pack is too short")
-            write_all(file, block, offset)
+            own, self._block = block[: size_bytes - offset], block[size_bytes - offset :]
+            write_all(file, own, offset)
+            offset += len(own)
 
     def _finish(self, descriptor: int, entry: Entry) -> None:
         os.fchmod(descriptor, entry.mode)

@@ -1,4 +1,4 @@
-"""The chunks that a site has fetched: one sparse file for each segment, one for the pack, one for the listing."""
+"""The chunks that a site has fetched: a sparse file for each segment, each TiB of the pack, and the listing."""
 
 import itertools
 import os
@@ -7,22 +7,28 @@ from pathlib import Path
 from duecast.mover.manifest import Manifest, slices
 from duecast.mover.store.files import opened, read_exactly, sync_path, write_all
 
+PACK_FILE_BYTES = 1 << 40
+"""A pack can be most of a dataset, and ext4 allows a file no more than 16 TiB."""
+
 
 class Parts:
     def __init__(self, folder: Path, manifest: Manifest) -> None:
         self._folder, self._segments = folder, len(manifest.segments)
-        self.starts = [0, *itertools.accumulate(manifest.parts)]
-        self.listing = self.path(self._segments + 1)
+        full, rest_bytes = divmod(manifest.pack_bytes, PACK_FILE_BYTES)
+        sizes = (*manifest.segments, *[PACK_FILE_BYTES] * full, rest_bytes, manifest.listing_bytes)
+        self.starts, self._last = [0, *itertools.accumulate(sizes)], len(sizes) - 1
+        self.pack_offset = self.starts[self._segments]
+        self.listing = self.path(self._last)
         self._unsynced: set[int] = set()
         self._named: set[int] = set()  # parts whose entry in the folder is known to be durable
 
     def path(self, part: int) -> Path:
-        return self._folder / (
-            f"segment-{part}" if part < self._segments else ("pack", "listing")[part - self._segments]
-        )
+        if part < self._segments:
+            return self._folder / f"segment-{part}"
+        return self._folder / {self._segments: "pack", self._last: "listing"}.get(part, f"pack-{part - self._segments}")
 
     def paths(self) -> list[Path]:
-        return [self.path(part) for part in range(self._segments + 2)]
+        return [self.path(part) for part in range(self._last + 1)]
 
     def read(self, offset: int, size_bytes: int) -> bytes:
         ranges = slices(self.starts, offset, size_bytes)
@@ -53,7 +59,7 @@ class Parts:
         self._named = set()
 
     def delete_all_but_listing(self) -> None:
-        self._unsynced &= {self._segments + 1}
+        self._unsynced &= {self._last}
         self.forget_names()
         for path in self.paths()[:-1]:
             path.unlink(missing_ok=True)

@@ -1,11 +1,10 @@
 """Reads a dataset's stream out of its files: a published original, or a replica."""
 
-import functools
 import itertools
 import os
 import stat
+import threading
 from abc import ABC, abstractmethod
-from array import array
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -13,11 +12,10 @@ from blake3 import blake3
 
 from duecast.model.errors import Invalid
 from duecast.mover.listing import Entry, Kind, read_listing
-from duecast.mover.manifest import Manifest, slices
+from duecast.mover.manifest import Manifest
 from duecast.mover.store.files import descend, read_exactly
-from duecast.mover.store.interface import BLOCK_BYTES, Damaged
-
-Names = tuple[bytes, ...]
+from duecast.mover.store.index import Index, Names, with_folders
+from duecast.mover.store.interface import BLOCK_BYTES
 
 
 def names_of(path: Path) -> Names:
@@ -26,13 +24,9 @@ def names_of(path: Path) -> Names:
 
 def walk_listing(listing: Path, manifest: Manifest, top: Names) -> Iterator[tuple[Names, Entry]]:
     """Each entry below the top folder, with the folder that it is in."""
-    folders = [top]
     with listing.open("rb") as file:
-        for entry in itertools.islice(read_listing(file.read, manifest), 1, None):
-            del folders[entry.depth :]
-            yield folders[-1], entry
-            if entry.kind == Kind.FOLDER:
-                folders.append((*folders[-1], entry.name))
+        for folder, entry in with_folders(itertools.islice(read_listing(file.read, manifest), 1, None)):
+            yield top + folder, entry
 
 
 class Tree(ABC):
@@ -44,6 +38,14 @@ class Tree(ABC):
         self.location, self.top_names, self.listing, self.manifest = location, top_names, listing, manifest
         self.size_bytes = manifest.size_bytes
         self._listing_offset = self.size_bytes - manifest.listing_bytes
+        self._index: Index | None = None
+        self._indexing = threading.Lock()
+
+    def index(self) -> Index:
+        """Made when it is first needed, which takes a pass over the listing."""
+        with self._indexing:
+            self._index = self._index or Index(self.listing, self.manifest)
+            return self._index
 
     def read(self, offset: int, size_bytes: int) -> bytes:
         in_files = max(0, min(size_bytes, self._listing_offset - offset))
@@ -83,12 +85,10 @@ class FolderTree(Tree):
         return os.path.lexists(self.location)
 
     def _read_files(self, offset: int, size_bytes: int) -> Iterator[bytes]:
-        index = index_of(self)
-        ranges = slices(index.starts, offset, size_bytes)
-        for folder_names, group in itertools.groupby(ranges, key=lambda found: index.folders[found[0]]):
-            with descend(folder_names) as folder:
-                for file, file_offset, file_bytes in group:
-                    yield read_exactly(index.names[file], file_offset, file_bytes, folder)
+        for folder_names, group in itertools.groupby(self.index().find(offset, size_bytes), key=lambda found: found[0]):
+            with descend(self.top_names + folder_names) as folder:
+                for _, name, file_offset, file_bytes in group:
+                    yield read_exactly(name, file_offset, file_bytes, folder)
 
     def entries_on_disk(self) -> Iterator[tuple[int, Entry, os.stat_result]]:
         """Each entry, with its open folder and its present state."""
@@ -128,26 +128,3 @@ def same_shape(folder: int, entry: Entry, found: os.stat_result) -> bool:
 
 def is_as_listed(folder: int, entry: Entry, found: os.stat_result) -> bool:
     return same_shape(folder, entry, found) and (not stat.S_ISREG(found.st_mode) or found.st_mtime_ns == entry.mtime_ns)
-
-
-class Index:
-    """The files that have any content, in the order of the stream."""
-
-    def __init__(self, tree: Tree) -> None:
-        self.starts = array("Q", [0])
-        self.folders: list[Names] = []
-        self.names: list[bytes] = []
-        for kind, present in (Kind.SEGMENT, tree.manifest.segments), (Kind.PACKED, tree.manifest.pack_bytes):
-            for folder, entry in walk_listing(tree.listing, tree.manifest, tree.top_names) if present else ():
-                if entry.kind == kind and entry.size_bytes:
-                    self.starts.append(self.starts[-1] + entry.size_bytes)
-                    self.folders.append(folder)
-                    self.names.append(entry.name)
-
-
-@functools.lru_cache(maxsize=32)
-def index_of(tree: Tree) -> Index:
-    try:
-        return Index(tree)
-    except Invalid as error:
-        raise Damaged(str(error)) from None

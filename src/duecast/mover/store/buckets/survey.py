@@ -7,9 +7,9 @@ from duecast.model.errors import Conflict, Invalid
 from duecast.mover.listing import MAX_DEPTH, MAX_NAME_BYTES, Entry, Kind
 from duecast.mover.store.buckets.client import Object
 from duecast.mover.store.buckets.tree import BucketTree, Place
+from duecast.mover.store.index import Names
 from duecast.mover.store.interface import Damaged
 from duecast.mover.store.survey import Hasher, name_after, write_listing
-from duecast.mover.store.tree import Names
 
 FOLDER_MODE, FILE_MODE = 0o755, 0o644
 

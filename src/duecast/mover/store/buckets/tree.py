@@ -18,11 +18,12 @@ from blake3 import blake3
 
 from duecast.model.errors import Invalid
 from duecast.mover.listing import Kind
-from duecast.mover.manifest import Manifest, slices
+from duecast.mover.manifest import Manifest
 from duecast.mover.store.buckets.client import PART_BYTES, Bucket, Object
 from duecast.mover.store.checking import Read
+from duecast.mover.store.index import Names
 from duecast.mover.store.interface import BLOCK_BYTES
-from duecast.mover.store.tree import Names, Tree, index_of, walk_listing
+from duecast.mover.store.tree import Tree, walk_listing
 
 _A = TypeVar("_A")
 _B = TypeVar("_B")
@@ -79,10 +80,9 @@ class BucketTree(Tree):
             return False
 
     def _read_files(self, offset: int, size_bytes: int) -> Iterator[bytes]:
-        index = index_of(self)
         ranges = (
-            (self._key((*index.folders[file], index.names[file])), start + done, min(RANGE_BYTES, length - done))
-            for file, start, length in slices(index.starts, offset, size_bytes)
+            (self._key((*folder, name)), start + done, min(RANGE_BYTES, length - done))
+            for folder, name, start, length in self.index().find(offset, size_bytes)
             for done in range(0, length, RANGE_BYTES)
         )
         return self._place.each(lambda found: self._bucket.read(*found), ranges)
