@@ -4,6 +4,7 @@ import json
 import shutil
 import signal
 import subprocess
+import tempfile
 from pathlib import Path
 
 from duecast.lab.keeper import Keeper
@@ -72,7 +73,7 @@ class Daemons:
     def empty_disk(self, name: str) -> None:
         """Kills it first. A site also loses the files that it published."""
         self.kill(name)
-        shutil.rmtree(self._layout.disk(name))
+        self._scrap_disk(name)
         self._layout.format_disk(name)
 
     def save_disk(self, name: str) -> None:
@@ -87,8 +88,14 @@ class Daemons:
     def roll_back_disk(self, name: str) -> None:
         """Kills it first, and uses up the copy."""
         self.kill(name)
-        shutil.rmtree(self._layout.disk(name))
+        self._scrap_disk(name)
         self._saved(name).rename(self._layout.disk(name))
+
+    def _scrap_disk(self, name: str) -> None:
+        """In one step, since a user may be deleting or writing an original on it at this moment."""
+        scrap = Path(tempfile.mkdtemp(prefix=".scrap-", dir=self._layout.disks))
+        self._layout.disk(name).rename(scrap)
+        shutil.rmtree(scrap, ignore_errors=True)
 
     def _saved(self, name: str) -> Path:
         return self._layout.disks / f".saved-{name}"

@@ -106,7 +106,7 @@ class Layout(NamedTuple):
             self.format_disk(name)
 
     def format_disk(self, name: str) -> None:
-        self.root(name).mkdir(parents=True)
+        self.root(name).mkdir(parents=True, exist_ok=True)
 
 
 def free_addresses() -> Iterator[str]:
