@@ -12,6 +12,7 @@ from duecast.audit.run import Injection, RunFolder
 from duecast.lab.records import Line, read_record, whole_schedules
 from duecast.lab.replay.clock import ScenarioClock
 from duecast.lab.replay.copies import Answer
+from duecast.lab.replay.unwritten import LinkSlot, unwritten_schedules
 from duecast.lab.scale import Miniature
 from duecast.model.api import Proof, RequestView
 from duecast.model.chunks import Chunks, from_runs, runs
@@ -35,16 +36,20 @@ class History:
     def write(self, run: RunFolder, records: Mapping[str, Path]) -> None:
         """Completes the run's folder, given each site's record."""
         encode = msgspec.json.Encoder()
-        run.history.write_bytes(encode.encode_lines(self._lines(records)))
+        run.history.write_bytes(encode.encode_lines(self._lines(records, list(run.read(Injection)))))
         (run.path / "events.jsonl").write_bytes(encode.encode_lines(self._events))
         faults = sorted((fault for each in run.read(Injection) for fault in _as_played(each)), key=lambda f: f.at_s)
         run.scenario.write_bytes(encode.encode(replace(self._scenario, faults=tuple(faults))))
 
-    def _lines(self, records: Mapping[str, Path]) -> list[Line]:
-        lines = [*map(self._answer, self._answers), *self._warnings()]
+    def _lines(self, records: Mapping[str, Path], faults: Sequence[Injection]) -> list[Line]:
+        lines, received_tb = [*map(self._answer, self._answers), *self._warnings()], defaultdict[LinkSlot, float](float)
         for site, path in records.items():
             record = list(read_record(path))
             lines += [*self._moves(site, record), *self._schedules(record)]
+            for line in (line for line in record if line["event"] == "transfer"):
+                slot = self._lab_settings.slot_at(line["t"]) - self._clock.zero_slot
+                received_tb[line["from"], line["to"], slot] += line["bytes"] / self._bytes_per_tb
+        lines += unwritten_schedules(lines, received_tb, faults, self._scenario)
         return [self._settings(), *sorted(lines, key=lambda line: line["t"])]
 
     def _settings(self) -> Line:
