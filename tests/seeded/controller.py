@@ -108,7 +108,8 @@ class Leader(Process):
     def _answer(self) -> None:
         questions, self._questions = self._questions, []
         for question in questions:
-            if question.needs_room and not self.core.settled and self.world.now_s < question.asked_s + timing.SETTLE_S:
+            held = question.needs_room and not self.core.takes_newcomers(self.world.date_s)
+            if held and self.world.now_s < question.asked_s + timing.SETTLE_S:
                 self._questions.append(question)
                 continue
             self._replies.append(partial(question.reply, question.decide(self.core, self.world.date_s)))

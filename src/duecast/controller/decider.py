@@ -107,7 +107,7 @@ class Decider:
     async def _take_turns(self, core: Core) -> None:
         rested_s = time.monotonic()
         while True:
-            if (popped := self._queue.pop(partial(_ready, core))) is None:
+            if (popped := self._queue.pop(partial(_ready, core.takes_newcomers(self._clock.now_s())))) is None:
                 self._wake.clear()
                 await self._wake.wait()
                 rested_s = time.monotonic()
@@ -176,8 +176,8 @@ class Decider:
         )
 
 
-def _ready(core: Core, turn: _Turn | None) -> bool:
-    return turn is None or not turn.needs_room or core.settled or time.monotonic() - turn.asked_s > timing.SETTLE_S
+def _ready(room: bool, turn: _Turn | None) -> bool:
+    return turn is None or not turn.needs_room or room or time.monotonic() - turn.asked_s > timing.SETTLE_S
 
 
 def _release(turn: _Turn, outcome: object) -> None:

@@ -365,3 +365,16 @@ def test_a_new_leader_waits_longer_while_sites_keep_coming() -> None:
         stage.wait(0.5)
     assert stage.core.settled
     assert not [event for event in stage.events if event.kind == "site_down"]
+
+
+def test_a_new_leaders_wait_for_a_silent_site_is_not_added_to_the_time_that_a_repair_may_take() -> None:
+    stage = Stage("a-b b-c")
+    stage.promise("a", "b", 100, 400)
+    stage.silent = {"c"}
+    stage.fail_over()
+    stage.wait(2)
+    assert not stage.core.takes_newcomers(stage.now_s + 100)
+    stage.now_s += 2
+    stage.core.tick(stage.now_s)
+    assert not stage.core.settled
+    stage.promise("a", "b", 100, 60)

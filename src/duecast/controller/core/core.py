@@ -106,7 +106,7 @@ class Core:
         return api.Quote(None, answer) if isinstance(answer, api.Refusal) else api.Quote(as_datetime(answer))
 
     def _answer(self, ask: Ask, caller: api.Caller, now_s: float, *, dry_run: bool) -> float | api.Refusal:
-        if not self.settled and now_s - self._replanner.repairing_since_s < LONG_REPAIR_S:
+        if not self.takes_newcomers(now_s):
             raise Unavailable(REPAIRING)
         self.planner.advance(now_s)
         claimed_round = 0 if self.settled else self._replanner.claimed_round(now_s)
@@ -184,6 +184,11 @@ class Core:
     def settled(self) -> bool:
         """False after a takeover or a fault, until damaged promises have had first claim."""
         return not self._replanner.repairing
+
+    def takes_newcomers(self, now_s: float) -> bool:
+        """A new leader's wait for the sites counts towards a long repair, as its callers have waited too."""
+        overdue = now_s - self._replanner.repairing_since_s >= LONG_REPAIR_S
+        return self.settled or (overdue and not self._sites.awaited)
 
     @property
     def next_last_call_s(self) -> float:

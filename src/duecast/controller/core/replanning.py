@@ -64,7 +64,7 @@ class Replanner:
     def step(self, now_s: float) -> bool:
         """Returns whether there was anything to do."""
         self._now_s = now_s
-        if self.repairing and not self._sites.awaited:
+        if self.repairing:
             self.repairing_since_s = min(self.repairing_since_s, now_s)
         if self._steps is None:
             slot = self._planner.now_round // self._planner.settings.rounds
