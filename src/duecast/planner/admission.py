@@ -117,6 +117,7 @@ def earliest(planner: Planner, promise: Promise, last_round: int, care: Care, pr
 def most_destinations(planner: Planner, promise: Promise, care: Care, prover: Prover) -> Promise | None:
     """The promise with a plan for as many of its destinations as can be found. Books nothing."""
     cuts = narrow_cuts(planner, promise, planner.window(promise.end_round, Limit.STRETCHED), promise.dataset.whole)
+    cuts += [proof.cut for proof in prover.proofs(promise)]
     destinations = promise.destinations.difference(*(cut.inside for cut in cuts if cut.nearest))
     with planner.at_most(2 * care.work):
         for _ in range(MOST_TRIES):

@@ -4,6 +4,7 @@ Every chunk that a destination inside the set lacks, and that no site inside hol
 set, whatever the trees are. If that comes to more than those links can be booked for, no rearrangement will help.
 """
 
+from bisect import bisect
 from collections.abc import Iterator
 from functools import cached_property
 from itertools import chain
@@ -12,11 +13,11 @@ from typing import NamedTuple
 
 import numpy as np
 
-from duecast.model.chunks import Chunks
+from duecast.model.chunks import Chunks, span
 from duecast.planner.flows import short_site, smallest_cuts
 from duecast.planner.kernel import Ints
 from duecast.planner.planner import Planner
-from duecast.planner.plans import LINK, Promise, chunks_of
+from duecast.planner.plans import Holdings, Promise
 from duecast.planner.timetable import Window, free_bytes, spare_bytes
 
 MOST_CUTS = 8
@@ -65,16 +66,26 @@ def _cuts(planner: Planner, promise: Promise, free: Ints, chunks: Chunks) -> lis
 
 def must_cross_bytes(planner: Planner, promise: Promise, inside: frozenset[int]) -> int:
     """The least that any plan for this promise books into the set, from the first round that can still be booked."""
-    if not inside & promise.plan.served:
+    return _crossing_bytes(promise, _secured(planner, promise), inside)
+
+
+def _secured(planner: Planner, promise: Promise) -> Holdings:
+    """What each site holds, or is booked to get in a round that can no longer be changed."""
+    holdings = planner.holdings[promise.dataset.id]
+    if promise.plan.first_round < planner.first_round:
+        holdings, heads = dict(holdings), planner.backbone.heads
+        for link, _, first, end in promise.plan.until(planner.first_round).tolist():
+            holdings[heads[link]] = holdings.get(heads[link], 0) | span(first, end)
+    return holdings
+
+
+def _crossing_bytes(promise: Promise, secured: Holdings, inside: frozenset[int]) -> int:
+    if inside.isdisjoint(promise.plan.served):
         return 0
-    chunks = promise.dataset.whole
-    for site, held in planner.holdings[promise.dataset.id].items():
-        if site in inside:
-            chunks &= ~held
-    if chunks and promise.plan.first_round < planner.first_round:
-        running = promise.plan.until(planner.first_round)
-        chunks &= ~chunks_of(running[planner.backbone.mask(inside)[planner.backbone.graph.head[running[:, LINK]]]])
-    return chunks.bit_count() * promise.dataset.chunk_bytes
+    there = 0
+    for site in secured.keys() & inside:
+        there |= secured[site]
+    return (promise.dataset.chunks - there.bit_count()) * promise.dataset.chunk_bytes
 
 
 class Prover:
@@ -85,20 +96,24 @@ class Prover:
 
     def __init__(self, planner: Planner) -> None:
         self._planner = planner
-        self._crossing_bytes: dict[frozenset[int], list[int]] = {}
-        """For each set of sites, and the first so many promises of `_due`."""
+        self._secured: dict[Promise, Holdings] = {}
+        self._claims: dict[frozenset[int], tuple[int, list[tuple[Promise, int]]]] = {}
+        """For each set of sites, the claims of the promises that end by some round."""
 
     @cached_property
     def _due(self) -> list[Promise]:
         return sorted(self._planner.promises.values(), key=attrgetter("end_round"))
 
     def prove(self, newcomer: Promise) -> CutProof | None:
+        return next(self.proofs(newcomer), None)
+
+    def proofs(self, newcomer: Promise) -> Iterator[CutProof]:
         planner = self._planner
         window = planner.window(newcomer.end_round)
         reach = min(window.first + OUT_OF_REACH_ROUNDS, (window.first + window.end) // 2)
         spare = spare_bytes(window, reach, planner.timetable.stretched_until)
         cuts = _cuts(planner, newcomer, spare, newcomer.dataset.whole)
-        return next(filter(None, (self._prove(newcomer, cut) for cut in cuts[:MOST_CUTS])), None)
+        return filter(None, (self._prove(newcomer, cut) for cut in cuts[:MOST_CUTS]))
 
     def _prove(self, newcomer: Promise, cut: Cut) -> CutProof | None:
         timetable, first = self._planner.timetable, self._planner.first_round
@@ -115,7 +130,7 @@ class Prover:
         total, bookable_by = cut.needed_bytes, bookable.tolist()
         datasets = {newcomer.dataset.id}  # two promises of one dataset may share a crossing
         for promise, size_bytes in chain([(newcomer, 0)], self._crossings(cut.inside, last_round)):
-            if size_bytes and promise.dataset.id not in datasets:
+            if promise.dataset.id not in datasets:
                 datasets.add(promise.dataset.id)
                 claims.append((promise.id, size_bytes))
                 total += size_bytes
@@ -125,11 +140,17 @@ class Prover:
                 return CutProof(cut._replace(free_bytes=left_bytes), end_round, bookable_bytes, claims)
         return None
 
-    def _crossings(self, inside: frozenset[int], last_round: int) -> Iterator[tuple[Promise, int]]:
-        known = self._crossing_bytes.setdefault(inside, [])
-        for index, promise in enumerate(self._due):
-            if promise.end_round > last_round:
-                return
-            if index == len(known):
-                known.append(must_cross_bytes(self._planner, promise, inside))
-            yield promise, known[index]
+    def _crossings(self, inside: frozenset[int], last_round: int) -> list[tuple[Promise, int]]:
+        """In order of their ends, at least up to that round."""
+        known_round, claims = self._claims.get(inside, (-1, []))
+        by_end = attrgetter("end_round")
+        for promise in self._due[
+            bisect(self._due, known_round, key=by_end) : bisect(self._due, last_round, key=by_end)
+        ]:
+            if not inside.isdisjoint(promise.plan.served):
+                if promise not in self._secured:
+                    self._secured[promise] = _secured(self._planner, promise)
+                if size_bytes := _crossing_bytes(promise, self._secured[promise], inside):
+                    claims.append((promise, size_bytes))
+        self._claims[inside] = max(known_round, last_round), claims
+        return claims

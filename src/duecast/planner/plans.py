@@ -40,7 +40,7 @@ class Plan:
             routes[link] = routes.get(link, 0) | span(first, end)
         return routes
 
-    @property
+    @cached_property
     def first_round(self) -> float:
         return float(self.bookings[0, ROUND]) if len(self.bookings) else np.inf
 
