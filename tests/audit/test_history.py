@@ -103,6 +103,10 @@ def test_a_proof_counts_the_rates_declared_by_then_and_no_later_ones() -> None:
     assert broken(lines, Fault(415, "link_capacity", "lon", "fra", 60)) == {"proof_holds"}
 
 
+def test_a_later_schedule_does_not_hide_one_that_the_link_could_never_carry() -> None:
+    assert broken([hop("ams", "hub", 2, (0, 18))[0], *history()]) == {"schedule_fits"}
+
+
 def test_a_cut_binds_within_the_running_slot() -> None:
     assert not broken(history(), Fault(770, "link_capacity", "hub", "ams", 0))
     assert broken(history(), Fault(750, "link_capacity", "hub", "ams", 0)) == {"schedule_fits", "transfers_fit"}

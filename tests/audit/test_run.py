@@ -7,9 +7,13 @@ import pytest
 from msgspec.structs import replace
 
 from duecast.audit import audit_run
+from duecast.audit.backbone import Backbone
+from duecast.audit.history import Accepted, Claim, Proof, Settings
+from duecast.audit.holdings import Copy
+from duecast.audit.proofs import flaw_in_proof
 from duecast.audit.run import Call, Injection
 from duecast.audit.trees import digest_tree
-from tests.audit.story import RealRun, find, hop, warning
+from tests.audit.story import RealRun, find, hop, scenario, warning
 
 
 def broken(run: RealRun) -> set[str]:
@@ -91,6 +95,15 @@ def test_a_proof_may_rest_on_no_fault_but_a_declared_rate(tmp_path: Path, fault:
     assert broken(run) == {"proof_holds"}
     run.faults = [Injection("link_capacity", 100, 500, a="lon", b="fra")]
     assert not broken(run)
+
+
+@pytest.mark.parametrize(("claimed_tb", "holds"), [(2.18, True), (2.2, False)])
+def test_the_chunks_that_are_not_yet_reported_count_once_for_all_claims(claimed_tb: float, holds: bool) -> None:
+    played, yes = scenario(), Accepted(400, "r1", 0.1, 3000, 4, 0.5)
+    copies = {name: Copy(played.requests[0], yes) for name in ("r1", "twin")}
+    proof = Proof(frozenset(["fra"]), 450, 3000, tuple(Claim(name, claimed_tb) for name in copies))
+    backbone, settings = Backbone(played, [], grace_s=15), Settings(0, 300, 4, 0.95, 0.15)  # 0.375 TB enter in 15 s
+    assert (flaw_in_proof(proof, 410, played.requests[1], copies, backbone, settings, 0.5) is None) == holds
 
 
 def test_an_old_disk_may_fetch_a_chunk_once_more(tmp_path: Path) -> None:

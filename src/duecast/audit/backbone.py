@@ -47,6 +47,10 @@ class Capacity:
         for (since_s, gbps), (next_s, _) in pairwise(steps):
             self._before_tb.append(self._before_tb[-1] + gbps * TB_PER_GBIT * (next_s - since_s))
 
+    @property
+    def highest_gbps(self) -> float:
+        return max(self._gbps)
+
     def gbps_at(self, t: float) -> float:
         return self._gbps[self._step(t)]
 

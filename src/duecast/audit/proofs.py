@@ -7,7 +7,7 @@ import math
 from collections.abc import Mapping
 
 from duecast.audit.backbone import TB_PER_GBIT, Backbone
-from duecast.audit.history import Claim, Proof, Settings
+from duecast.audit.history import Proof, Settings
 from duecast.audit.holdings import Copy
 from duecast.model.scenario import ScenarioRequest
 
@@ -45,11 +45,16 @@ def flaw_in_proof(
         for sender in backbone.neighbours[site]
         if sender not in proof.sites
     ]
-    # In a real run the last chunks to arrive have not been reported yet.
-    unreported_tb = sum(entering_tb_s) * backbone.grace_s
+    unreported_tb = sum(entering_tb_s) * backbone.grace_s  # a real run's last chunks, for all the claims together
     for claim in proof.claims:
-        if flaw := _flaw_in_claim(claim, copies.get(claim.request), proof, horizon_s, unreported_tb):
-            return f"the claim of {claim.request} {flaw}"
+        if (copy := copies.get(claim.request)) is None or copy.answer.promised_s > horizon_s:
+            return f"the claim of {claim.request} is no promise that falls due in the window"
+        if proof.sites.isdisjoint(copy.request.destinations):
+            return f"the claim of {claim.request} has no destination among the sites"
+        missing_tb = _missing_tb(copy, proof.sites)
+        unreported_tb -= max(0.0, claim.tb - missing_tb * (1 + ROUNDING) - ROUNDING)
+        if unreported_tb < 0:
+            return f"the claim of {claim.request} is {claim.tb:.2f} TB, but only {missing_tb:.2f} TB had yet to enter"
     # Only whole chunks are booked: the last one counts in full, and each link may have part of one left over.
     needed_tb = math.ceil(request.size_tb / chunk_tb - ROUNDING) * chunk_tb + sum(claim.tb for claim in proof.claims)
     window_s = (proof.end - proof.start) * settings.payload_share * (1 - settings.reserve) * (1 - RATE_ROUNDING)
@@ -57,15 +62,8 @@ def flaw_in_proof(
     return None if needed_tb > bookable_tb else f"{needed_tb:.2f} TB are needed, and {bookable_tb:.2f} can be booked"
 
 
-def _flaw_in_claim(claim: Claim, copy: Copy | None, proof: Proof, horizon_s: float, unreported_tb: float) -> str | None:
-    if copy is None or copy.answer.promised_s > horizon_s:
-        return "is no promise that falls due in the window"
-    if proof.sites.isdisjoint(copy.request.destinations):
-        return "has no destination among the sites"
+def _missing_tb(copy: Copy, sites: frozenset[str]) -> float:
     missing = copy.whole
-    for site in proof.sites:
+    for site in sites:
         missing &= ~copy.held.get(site, 0)
-    missing_tb = missing.bit_count() * copy.answer.chunk_tb
-    if claim.tb > missing_tb * (1 + ROUNDING) + unreported_tb + ROUNDING:
-        return f"is {claim.tb:.2f} TB, but only {missing_tb:.2f} TB had yet to enter"
-    return None
+    return missing.bit_count() * copy.answer.chunk_tb

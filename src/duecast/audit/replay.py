@@ -8,7 +8,7 @@ from typing import Any
 
 from msgspec import Struct
 
-from duecast.audit.backbone import Arc, Backbone, until_s
+from duecast.audit.backbone import TB_PER_GBIT, Arc, Backbone, until_s
 from duecast.audit.history import (
     Accepted,
     Complete,
@@ -135,7 +135,12 @@ class Replay:
             self.proven_refusals += 1
 
     def _scheduled(self, event: Scheduled) -> None:
-        self.scheduled_tb[event.sender, event.receiver][event.slot] = event.tb
+        """The last of a slot is held to the declared rates in the end. No earlier one may exceed the link itself."""
+        slots, arc = self.scheduled_tb[event.sender, event.receiver], f"{event.sender} to {event.receiver}"
+        most_tb = self.backbone.capacity[event.sender, event.receiver].highest_gbps * TB_PER_GBIT * self.scenario.slot_s
+        if slots.get(event.slot, 0.0) > most_tb * (1 + 1e-9):
+            self._findings.violated(Check.SCHEDULE_FITS, f"{arc}, slot {event.slot}: once {slots[event.slot]:.3f} TB")
+        slots[event.slot] = event.tb
 
     def _departure(self, step: _Departure) -> None:
         event = step.transfer
