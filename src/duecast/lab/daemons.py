@@ -18,6 +18,8 @@ class Daemons:
         self._clock_offsets_s: dict[str, float] = {}
         self._started: set[str] = set()
         self._killed: set[str] = set()
+        self.killed_s: dict[str, float] = {}
+        """The date of each one's last kill. On a busy machine that is well after it was asked for."""
 
     def start(self, name: str) -> None:
         """Returns at once; `Lab.wait_ready` waits for it to serve."""
@@ -30,7 +32,7 @@ class Daemons:
     def kill(self, name: str) -> None:
         """kill -9. Returns when it is dead."""
         self._killed.add(name)
-        self._keeper.ask(Keeper.kill, name)
+        self.killed_s[name] = self._keeper.ask(Keeper.kill, name)
 
     def terminate(self, name: str) -> None:
         """Ask it to stop, as an operator would. Returns at once."""

@@ -10,6 +10,7 @@ import shutil
 import signal
 import socket
 import sys
+import time
 from contextlib import suppress
 from functools import partial
 from multiprocessing.connection import Connection
@@ -98,8 +99,11 @@ class Keeper:
     def send(self, name: str, number: signal.Signals) -> None:
         self._children[name].send(number)
 
-    def kill(self, name: str) -> None:
+    def kill(self, name: str) -> float:
+        """Returns the date just before the signal."""
+        date_s = time.time()
         self._children[name].kill()
+        return date_s
 
     def pid(self, name: str) -> int:
         return self._children[name].pid

@@ -17,11 +17,20 @@ DEAD = Injection("site_down", 1590, site="osl")
         (DEAD, 3.8, 1, False),
         (DEAD, 3.56, 3, False),
         (Injection("site_down", 1610, site="osl"), 3.56, 1, False),
-        (Injection("site_down", 1550, 1590, site="osl"), 3.56, 1, False),
+        (Injection("site_freeze", 1590, 1780, site="osl"), 3.56, 1, False),
         (Injection("site_down", 1590, site="hub"), 3.56, 1, False),
         (Injection("site_cut_off", 1590, site="osl"), 3.56, 1, False),
     ],
-    ids=["dead", "frozen", "too high anyway", "received too much", "died later", "back", "the sender", "cut off"],
+    ids=[
+        "dead",
+        "frozen",
+        "too high anyway",
+        "received too much",
+        "died later",
+        "back in time to say so",
+        "the sender",
+        "cut off",
+    ],
 )
 def test_a_schedule_is_lowered_only_for_a_receiver_that_could_not_and_only_by_what_was_lost(
     fault: Injection, said_tb: float, received_tb: float, fits: bool

@@ -1,6 +1,7 @@
 import pytest
 
 from duecast.model.settings import Settings
+from duecast.mover.core.instructions import Scheduled
 from duecast.mover.core.state import MoverCore
 from tests.mover.core.story import CHUNK_BYTES, DATA, Story, fetch, pull
 
@@ -35,3 +36,10 @@ def test_what_lay_in_the_socket_during_a_freeze_is_asked_for_again(ticks_first: 
     assert story.piece("x", ask, CHUNK_BYTES - 1000, last=True) is None
     story.wait(0.125)
     assert (story.asks("x")[-1].offset, story.core.stocks[DATA.id].held) == (1000, 0)
+
+
+def test_after_a_freeze_it_says_how_much_less_fits_in_the_slot() -> None:
+    story = Story()
+    story.order(pull("x", fetch()))
+    story.core.tick(6)
+    assert story.take(Scheduled)[-1] == Scheduled("x", 0, 40 * CHUNK_BYTES)

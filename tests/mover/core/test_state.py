@@ -105,7 +105,7 @@ def test_a_mover_that_starts_just_before_a_promise_does_not_wait_for_a_controlle
 def test_what_is_scheduled_is_what_came_plus_what_is_lacking_and_still_fits() -> None:
     story = Story(Stored(DATA, span(0, 2)))
     story.order(pull("x", fetch(0, 10), fetch(5, 12)))
-    assert story.take(Scheduled) == [Scheduled("x", 0, 10 * CHUNK_BYTES)]
+    assert story.take(Scheduled) == [Scheduled("x", 0, 10 * CHUNK_BYTES), Scheduled("y", 0, 0)]
     story.offer("x")
     story.deliver("x", story.asks("x")[0])
     story.wait(5)
@@ -124,7 +124,8 @@ def test_a_chunk_that_comes_before_the_end_of_a_slot_is_noticed_counts_in_the_ne
     for ask in story.asks("x")[:2]:
         story.deliver("x", ask)
     story.wait(0.125)
-    assert sum({each.slot: each.size_bytes for each in story.take(Scheduled)}.values()) == 3 * CHUNK_BYTES
+    said_bytes = {(each.neighbour, each.slot): each.size_bytes for each in story.take(Scheduled)}
+    assert sum(said_bytes.values()) == 3 * CHUNK_BYTES
 
 
 def test_nonsensical_orders_change_nothing() -> None:

@@ -133,6 +133,8 @@ class Faults:
             yield
             end_s = self._clock.now_s()
         finally:  # the replay may end first
+            if kind == "site_down" and (killed_s := self._lab.daemons.killed_s.get(fields["site"])):
+                start_s = max(start_s, self._clock.scenario_s(killed_s))
             self._stage.run.append(Injection(kind, start_s, end_s, **fields))
 
 

@@ -36,6 +36,7 @@ class Schedule:
 
     def update(self, leader_s: float) -> None:
         slot, slot_s, share = self._settings.slot_at(leader_s), self._settings.slot_s, self._settings.payload_share
+        starting = self._slot is None  # even a zero is news then: it replaces what was said before a crash
         if slot != self._slot:
             self._slot, self._updated_s = slot, slot * slot_s
             for name, inlet in self._inlets.items():
@@ -52,7 +53,7 @@ class Schedule:
             # What was sent in the last slot and arrived in this one comes out of this one's budget.
             budget_bytes = max(0, int(rest_bytes - max(0.0, inlet.slot_bytes - account.past_bytes)))
             size_bytes = inlet.slot_bytes + self._ordered_bytes(inlet, budget_bytes)
-            if size_bytes != account.said_bytes:
+            if starting or size_bytes != account.said_bytes:
                 account.said_bytes = size_bytes
                 self._out.append(Scheduled(name, slot, size_bytes))
         self._updated_s = leader_s
