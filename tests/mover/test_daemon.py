@@ -6,6 +6,7 @@ import time
 import pytest
 
 from duecast.model.errors import Conflict, Invalid
+from duecast.model.orders import Orders
 from duecast.mover.daemon import run_mover
 from tests.mover.rig import CHUNK_BYTES, Rig, free_port, until
 from tests.mover.trees import awkward_tree, describe
@@ -99,6 +100,23 @@ async def test_a_site_that_cannot_reach_the_controllers_goes_through_a_neighbour
     await rig.order("b", dataset, "a")
     await until(lambda: rig.landed("b", dataset))
     assert (await rig.call("b", "/v1/status"))[1]["through"] == "a"
+
+
+async def test_a_detour_goes_on_through_a_neighbour_that_is_cut_off_too(idle_rig: Rig) -> None:
+    rig = idle_rig
+    await rig.start("a")
+    await rig.start("b", "d", cluster=rig.cluster_seeing(leader=free_port()))
+    assert [(await rig.call(site, "/v1/status"))[1]["through"] for site in "bd"] == ["a", "b"]
+
+
+async def test_a_detour_leaves_a_link_that_is_declared_closed(idle_rig: Rig) -> None:
+    rig = idle_rig
+    await rig.start("a", "d")
+    await rig.start("b", cluster=rig.cluster_seeing(leader=free_port()))
+    first = (await rig.call("b", "/v1/status"))[1]["through"]
+    await rig.send(Orders("b", 1, 0, 0.0, (), {first: ((0.0, 0),)}, ()))
+    await until(lambda: sum(inventory.full for inventory in rig.inventories["b"]) > 1)
+    assert (await rig.call("b", "/v1/status"))[1]["through"] == {"a": "d", "d": "a"}[first]
 
 
 async def test_orders_that_take_a_detour_come_out_of_the_rate_of_its_link(idle_rig: Rig) -> None:

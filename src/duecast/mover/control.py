@@ -13,6 +13,7 @@ import math
 import time
 from collections import Counter
 from collections.abc import Callable
+from contextlib import AbstractAsyncContextManager
 
 import msgspec
 from aiohttp import ClientError, ClientWebSocketResponse, WSMsgType
@@ -108,9 +109,19 @@ class Control:
         async with asyncio.TaskGroup() as calls:
             while True:
                 await self._rest(2 * self._core.settings.silence_s)
-                if self._is_quiet(controller):
-                    call = calls.create_task(self._call_through(next(neighbours), controller))
+                turns = itertools.islice(neighbours, len(self._core.nominal_bps))
+                if self._is_quiet(controller) and (neighbour := next(filter(self._is_open, turns), None)):
+                    call = calls.create_task(self._call_through(neighbour, controller))
                     await asyncio.wait([call], timeout=self._patience_s / 2)
+
+    def way_for(self, neighbour: str, controller: str) -> AbstractAsyncContextManager[tuple[str, int] | None]:
+        """Where a neighbour's detour goes on from here: None for straight on, or along this site's own detour."""
+        if self.leader == controller and self.through and self.through != neighbour:
+            return tunnel(self._dialer, self.through, controller)
+        return contextlib.nullcontext()
+
+    def _is_open(self, neighbour: str) -> bool:
+        return not self._core.is_closed(neighbour, time.monotonic())
 
     async def _rest(self, longest_s: float) -> None:
         """Grows while nobody leads: each call costs a TLS handshake, and all movers' together can stop an election."""
@@ -127,6 +138,8 @@ class Control:
             patience_s = self._patience_s if self._had_leader else 2 * self._core.settings.silence_s
             unanswered_s = time.monotonic() - max(self._lost_s, self._unanswered_s.get(controller, math.inf))
             return unanswered_s >= patience_s and not self._detours[controller]
+        if self.through and not self._is_open(self.through):
+            return self.leader == controller
         return self.leader == controller and time.monotonic() - self._heard_s >= self._patience_s and self._is_cut_off
 
     @property
@@ -178,11 +191,13 @@ class Control:
 
     async def _watch(self) -> None:
         """Waits longer for a leader that can be reached. If that one is frozen, its successor will invite us."""
-        silence_s = self._core.settings.silence_s
-        while time.monotonic() - self._heard_s < (
+        silence_s, open_s = self._core.settings.silence_s, time.monotonic()
+        while time.monotonic() - min(self._heard_s, open_s) < (
             max(2.0, 2 * self._patience_s) if self._is_cut_off else 3 * silence_s
         ):
             await asyncio.sleep(self._patience_s / 2)
+            if not self.through or self._is_open(self.through):  # or else it is as good as silent
+                open_s = time.monotonic()
         raise TimeoutError
 
     async def _report(self, socket: ClientWebSocketResponse) -> None:

@@ -66,7 +66,7 @@ class Mover:
         self._cluster, self._keeper, self._core = cluster, keeper, keeper.core
         self._inbox = Inbox(keeper, cluster.space_bytes(self._core.site))
         self._control = Control(self._core, self._inbox, dialer, self._obey, len(cluster.sites))
-        self._server = Server(cluster, dialer.mover, keeper, self._status)
+        self._server = Server(cluster, dialer.mover, keeper, self._control, self._status)
         self._receivers = {
             name: Receiver(name, self._core, self._inbox, dialer, self._act, self._server.charge)
             for name in self._core.nominal_bps

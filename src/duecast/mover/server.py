@@ -8,13 +8,14 @@ from collections import Counter
 from collections.abc import Callable
 
 import msgspec
-from aiohttp import web
+from aiohttp import ClientError, web
 from aiohttp.typedefs import Handler
 
 from duecast.config import MAX_MOVERS, Cluster, split_address
 from duecast.model.api import Publication
 from duecast.model.errors import Conflict, Invalid, NotFound
 from duecast.mover import link
+from duecast.mover.control import Control
 from duecast.mover.core.pacer import Pacer
 from duecast.mover.dialer import cut
 from duecast.mover.keeper import Keeper
@@ -59,8 +60,11 @@ def _caller(request: web.Request, part: tls.Part) -> str | None:
 
 
 class Server:
-    def __init__(self, cluster: Cluster, name: str, keeper: Keeper, status: Callable[[], object]) -> None:
+    def __init__(
+        self, cluster: Cluster, name: str, keeper: Keeper, control: Control, status: Callable[[], object]
+    ) -> None:
         self._cluster, self._name, self._keeper, self._status = cluster, name, keeper, status
+        self._control = control
         self._pacers: dict[str, dict[str, Pacer]] = {neighbour: {} for neighbour in keeper.core.nominal_bps}
         self._senders: dict[tuple[str, str], Sender] = {}  # for each mover of each neighbour
         self._tunnels: Counter[str] = Counter()
@@ -158,11 +162,12 @@ class Server:
         self._tunnels[neighbour] += 1
         try:
             await socket.prepare(request)
-            async with asyncio.timeout(silence_s):
-                streams = await asyncio.open_connection(*split_address(controller.address))
-            wire = Wire(socket.get_extra_info("socket"))
-            await splice(socket, *streams, lambda size_bytes: self.charge(neighbour, wire.size_bytes(size_bytes)))
-        except OSError:
+            async with self._control.way_for(neighbour, controller.name) as onward:
+                async with asyncio.timeout(silence_s):
+                    streams = await asyncio.open_connection(*(onward or split_address(controller.address)))
+                wire = Wire(socket.get_extra_info("socket"))
+                await splice(socket, *streams, lambda size_bytes: self.charge(neighbour, wire.size_bytes(size_bytes)))
+        except (ClientError, OSError):
             await cut(socket)
         finally:
             self._tunnels[neighbour] -= 1

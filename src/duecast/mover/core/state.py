@@ -113,6 +113,11 @@ class MoverCore:
         rates = self.orders.serves.get(neighbour) if self.orders else None
         return rate_at(rates, self.leader_s(now_s)) if rates else self.nominal_bps[neighbour]
 
+    def is_closed(self, neighbour: str, now_s: float) -> bool:
+        """An operator has declared that the link carries nothing. One that was only measured dead may be tried."""
+        rates = self.orders.serves.get(neighbour) if self.orders else None
+        return bool(rates and not rate_at(rates, self.leader_s(now_s)) and not self.intake.inlets[neighbour].probing)
+
     def share(self, neighbour: str, caller: str, now_s: float) -> float:
         """How much of the link to a neighbour is for the connection of this one of its movers."""
         return self.callers.share(neighbour, caller, now_s)
@@ -120,6 +125,7 @@ class MoverCore:
     def tick(self, now_s: float) -> None:
         """Call every `timing.tick_s`."""
         late_s = now_s - self.intake.pulse.beat_s - self.timing.tick_s
+        woken = self.intake.pulse.paused_since(now_s, now_s)
         self.intake.pulse.beat(now_s)
         self.intake.lagged(late_s)
         if late_s > self.timing.strain_s:
@@ -128,7 +134,7 @@ class MoverCore:
                 inlet.heard_s, inlet.fed_s = min(now_s, inlet.heard_s + late_s), min(now_s, inlet.fed_s + late_s)
         if self.orders is None:
             return
-        self._schedule.tick(self.leader_s(now_s))
+        (self._schedule.update if woken else self._schedule.tick)(self.leader_s(now_s))
         self.intake.tick(self.leader_s(now_s), now_s)
         for dataset in [dataset for dataset, again_s in self._land_again_s.items() if again_s <= now_s]:
             del self._land_again_s[dataset]
