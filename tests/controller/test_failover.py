@@ -1,6 +1,7 @@
 """The leader is killed or frozen at every step between deciding and telling, while copies run and requests arrive."""
 
 import itertools
+import math
 import os
 import threading
 import time
@@ -69,11 +70,16 @@ def fail_over(lab: Lab, crash_file: Path, point: CrashPoint, signal: str) -> Non
         ]
 
 
-def fullest_slot_bytes(lab: Lab) -> int:
+def fullest_slot_bytes(lab: Lab, since_s: float = 0.0, until_s: float = math.inf) -> int:
+    """Of the slots that lie wholly within these times."""
     carried: Counter[tuple[str, str, int]] = Counter()
     for site in lab.names.sites:
         for line in record_of(lab, site, "transfer"):
-            if (slot := SETTINGS.slot_at(line["t"])) == SETTINGS.slot_at(line["start"]):
+            slot = SETTINGS.slot_at(line["t"])
+            if (
+                slot == SETTINGS.slot_at(line["start"])
+                and since_s <= slot * SETTINGS.slot_s <= until_s - SETTINGS.slot_s
+            ):
                 carried[line["from"], site, slot] += line["bytes"]
     return max(carried.values(), default=0)
 
@@ -84,7 +90,7 @@ def assert_no_link_was_overcommitted(lab: Lab) -> None:
         assert max((line["bytes"] for line in record_of(lab, site, "scheduled")), default=0) <= SLOT_BYTES
         transfers = record_of(lab, site, "transfer")
         assert len({(line["dataset"], line["chunk"]) for line in transfers}) == len(transfers)
-    assert SLOT_BYTES / 2 < fullest_slot_bytes(lab) <= SLOT_BYTES
+    assert fullest_slot_bytes(lab) <= SLOT_BYTES
 
 
 @pytest.mark.parametrize("signal", ["SIGKILL", "SIGSTOP"])
@@ -93,15 +99,19 @@ def test_every_promise_survives_the_leader_at_every_step(
 ) -> None:
     monkeypatch.setitem(os.environ, "DUECAST_CRASH_FILE", str(crash_file := tmp_path / "crash"))
     lab, enough = labs.start(SQUARE, SETTINGS, shaped=False), threading.Event()
+    # The other copies wait for their answers during a failover, so alone they can leave the links half empty.
+    large = publish_noise(lab, "a", "backlog", 80_000_000)
+    backlog = lab.client.submit(Submission(dataset=large.id, destinations=("b",), within_s=300))
     with ThreadPoolExecutor() as pool:
         load = pool.submit(keep_submitting, lab, enough)
         try:
-            eventually(lambda: fullest_slot_bytes(lab) > SLOT_BYTES / 2, 20, "a busy link for the faults to hit")
+            began_s = time.time()
             for point in get_args(CrashPoint):
                 fail_over(lab, crash_file, point, signal)
         finally:
             enough.set()
-        answers = load.result()
+        ended_s, answers = time.time(), load.result()
+    lab.client.cancel(backlog.id)
 
     accepted = [view for view in answers if view.promised]
     assert len(accepted) >= len(get_args(CrashPoint))
@@ -110,7 +120,8 @@ def test_every_promise_survives_the_leader_at_every_step(
         assert (ended.state, ended.promised) == ("complete", view.promised)
     events = list(lab.client.events())
     assert [event.number for event in events] == list(range(1, len(events) + 1))
-    assert [event.request for event in events if event.kind == "accepted"] == [view.id for view in accepted]
+    assert [event.request for event in events if event.kind == "accepted"] == [view.id for view in (backlog, *accepted)]
     assert not [event for event in events if event.kind == "will_miss"]
+    assert fullest_slot_bytes(lab, began_s, ended_s) > SLOT_BYTES / 2
     assert_no_link_was_overcommitted(lab)
     assert not bugs(lab)
