@@ -7,6 +7,7 @@ from collections.abc import AsyncIterator, Sequence
 from contextlib import asynccontextmanager, suppress
 
 from checks.outside.api import NO_ANSWER, Api
+from checks.outside.crews import Crews
 from checks.outside.record import (
     LEAF,
     LINKS,
@@ -34,6 +35,7 @@ class Faults:
     def __init__(self, lab: Lab, api: Api, record: Record) -> None:
         self._lab, self._api, self._record = lab, api, record
         self._hurt: set[str] = set()
+        self.crews = Crews(lab, api, record)
 
     async def pause(self, dice: random.Random) -> None:
         await asyncio.sleep(dice.uniform(5, 15))
@@ -69,6 +71,15 @@ class Faults:
         """Its promises may suffer, and no others."""
         strike = dice.choice((self.mover, self.mover, self.link, self.declared_loss))
         await strike(dice, leaf=True)
+
+    async def leaf_loss(self, dice: random.Random) -> None:
+        await self.declared_loss(dice, leaf=True)
+
+    async def crew(self, dice: random.Random) -> None:
+        await self.crews.strike(dice)
+
+    async def publishing_crew(self, dice: random.Random) -> None:
+        await self.crews.publish_under_fire(dice)
 
     async def mover(self, dice: random.Random, *, leaf: bool = False) -> None:
         kind = dice.choice((*_DAEMON_FAULTS, "skew", "empty", "old"))
@@ -124,7 +135,7 @@ class Faults:
             answer = await self._api.ask("declare", "POST /capacity", change, key, "admin")
             await asyncio.sleep(dice.uniform(10, 25))
             if answer.body.get("applied"):
-                self._record.limits.append(Limit([a, b], rate_bps, answer.answered_s, time.time()))
+                self._record.limits.append(Limit([a, b], rate_bps, answer.answered_s, time.time(), failure=True))
             await self._api.ask("declare", "POST /capacity", {"a": a, "b": b, "rate_bps": None}, f"{key}.end", "admin")
 
     async def bit_flip(self, dice: random.Random) -> None:
@@ -170,13 +181,13 @@ class Faults:
             if kind in ("isolate", "mute", "deafen"):
                 rest = [other for other in self._lab.names.everyone if other != name]
                 sides = (rest, [name]) if kind == "deafen" else ([name], rest)
-                cut = links.partition(*sides, one_way=kind != "isolate")
+                cut = await asyncio.to_thread(links.partition, *sides, one_way=kind != "isolate")
                 await asyncio.sleep(lasts_s)
-                links.heal(cut)
+                await asyncio.to_thread(links.heal, cut)
             elif kind == "freeze":
-                daemons.freeze(name)
+                await asyncio.to_thread(daemons.freeze, name)
                 await asyncio.sleep(lasts_s)
-                daemons.wake(name)
+                await asyncio.to_thread(daemons.wake, name)
             elif kind == "skew":
                 await asyncio.to_thread(daemons.skew_clock, name, dice.choice((-240, 240)))
                 await asyncio.sleep(lasts_s + 5)

@@ -13,13 +13,13 @@ Plant = Callable[[Record, Ask], None]
 """Gets the record, and in it a yes that landed in time."""
 
 
-def catches(rule: Rule, record: Record) -> bool:
+def catches(rule: Rule, plant: Plant, record: Record) -> bool:
     """The copy has no faults, so that none excuses the violation."""
     copy = msgspec.json.decode(msgspec.json.encode(record), type=Record)
     copy.faults.clear()
     before = sum(map(bool, rule(facts := Facts(copy))))
     kept = (yes for yes in facts.accepted if copy.final.get(yes.body["id"], yes.body)["state"] == "complete")
-    RULES[rule](copy, next(yes for yes in kept if not facts.events_of(yes.body["id"], "will_miss")))
+    plant(copy, next(yes for yes in kept if not facts.events_of(yes.body["id"], "will_miss")))
     return sum(map(bool, rule(Facts(copy)))) > before
 
 

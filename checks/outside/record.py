@@ -14,6 +14,10 @@ LINKS = tuple(tuple(pair) for pair in ["ar", "ab", "ac", "br", "bs", "cs", "cd",
 SOURCES, SINKS, RELAYS = tuple("abcd"), tuple("efg"), tuple("rs")
 LEAF = ("g", "rg")
 """A site with one link, and that link. No copy to anywhere else needs them."""
+CREWS = {"a": 3, "b": 2, "r": 2, "s": 3, "e": 3, "f": 2}
+"""How many movers these sites have in the phase `crews`."""
+SILENCE_S = SLOT_S / 4
+"""After this a site counts as down."""
 NEVER_S = 1e18
 ENDED = ("refused", "complete", "complete_late", "cancelled")
 LANDED = ("complete", "complete_late")
@@ -79,7 +83,9 @@ class Fault(Struct):
     end_s: float = NEVER_S
     detail: str = ""
     struck_s: float | None = None
-    """By when its disk was emptied or rolled back."""
+    """By when it was dead or frozen, or its disk was emptied or rolled back."""
+    mended_s: float = NEVER_S
+    """When we began to bring back one of a site's several movers."""
 
 
 class Limit(Struct):
@@ -89,6 +95,20 @@ class Limit(Struct):
     rate_bps: int
     start_s: float
     end_s: float
+    failure: bool = False
+
+
+class Receipt(Struct):
+    """A chunk that a site verified, by its movers' `--record`."""
+
+    site: str
+    sender: str
+    dataset: str
+    chunk: int
+    size_bytes: int
+    """Without what had come before, over any link."""
+    at_s: float
+    freed_s: float = NEVER_S
 
 
 class Sample(Struct):
@@ -96,6 +116,8 @@ class Sample(Struct):
     load: float
     sent_bytes: dict[str, int]
     """By the names of a link's two ends, the sender's first."""
+    took_s: float = 0.0
+    """The counters were read at most this long before `at_s`."""
 
 
 class Intrusion(Struct):
@@ -110,7 +132,10 @@ class Record(Struct):
     asks: list[Ask] = []
     heard: list[Heard] = []
     looks: list[Look] = []
+    last_looks: list[Look] = []
+    """Just before we removed the replica."""
     stays: list[Stay] = []
+    receipts: list[Receipt] = []
     faults: list[Fault] = []
     limits: list[Limit] = []
     samples: list[Sample] = []

@@ -12,9 +12,9 @@ import aiohttp
 from checks.outside.api import Api
 from checks.outside.faults import WIRE_BPS, Faults
 from checks.outside.intruder import intrude
-from checks.outside.record import CHUNK_BYTES, LINKS, RATE_BPS, RELAYS, SINKS, SLOT_S, SOURCES, Record
+from checks.outside.record import CHUNK_BYTES, CREWS, LINKS, RATE_BPS, RELAYS, SINKS, SLOT_S, SOURCES, Record
 from checks.outside.users import Users
-from checks.outside.witness import Witness, stored_bytes
+from checks.outside.witness import Witness, read_receipts, stored_bytes
 from duecast.lab import Lab
 from duecast.model.settings import Settings
 from duecast.model.topology import Link, Site, Topology
@@ -37,15 +37,22 @@ PHASES: dict[str, list[Lane]] = {
         (Faults.bit_flip, Faults.bit_flip, Faults.changed_source),
         (Faults.planned_change, Faults.declared_loss),
     ],
+    "crews": [
+        *[(Faults.crew,)] * 4,
+        (Faults.publishing_crew,),
+        (Faults.controller, Faults.controller, Faults.member),
+        (Faults.leaf_loss, Faults.pause),
+        *_PLANNED,
+    ],
 }
-"""The first three take no capacity away, so no miss is excusable. In `leaf`, only one at that site is."""
+"""The first three take no capacity away, so no miss is excusable. In `leaf` and `crews`, only one at the leaf is."""
 
 
 def run_phase(phase: str, seed: int, seconds: float, folder: Path) -> Record:
     sites = tuple(Site(name, relay=name in RELAYS) for name in SOURCES + SINKS + RELAYS)
     topology = Topology(sites, tuple(Link(a, b, RATE_BPS) for a, b in LINKS))
-    record = Record(phase, seed)
-    with Lab(topology, Settings(slot_s=SLOT_S, chunk_bytes=CHUNK_BYTES), folder) as lab:
+    record, movers = Record(phase, seed), CREWS if phase == "crews" else {}
+    with Lab(topology, Settings(slot_s=SLOT_S, chunk_bytes=CHUNK_BYTES), folder, movers=movers) as lab:
         if lab.why_not_shaped:
             raise SystemExit(f"this check needs the kernel's link counters: {lab.why_not_shaped}")
         for a, b in LINKS:
@@ -53,7 +60,9 @@ def run_phase(phase: str, seed: int, seconds: float, folder: Path) -> Record:
         lab.start()
         asyncio.run(_play(lab, record, time.time() + seconds))
         record.left_bytes = {relay: stored_bytes(lab.layout.store(relay)) for relay in RELAYS}
-        record.crashed = lab.daemons.crashed()
+        record.crashed += lab.daemons.crashed()
+        if movers:
+            record.receipts = [receipt for site in lab.names.sites for receipt in read_receipts(lab, site)]
     return record
 
 
@@ -68,6 +77,8 @@ async def _play(lab: Lab, record: Record, until_s: float) -> None:
         endless = [witness.follow_disks(), witness.follow_wires(), intrude(lab, api, record)]
         watchers = [tasks.create_task(job) for job in endless + [witness.follow_events(api, c) for c in api.urls]]
         faults = Faults(lab, api, record)
+        if lab.names.crew:
+            watchers.append(tasks.create_task(faults.crews.follow_status()))
         await asyncio.gather(
             Users(lab, api, witness, record, until_s).run(dice("users")),
             *(_strike(faults, lane, dice(n), until_s) for n, lane in enumerate(PHASES[record.phase])),

@@ -21,6 +21,15 @@ def write_tree(top: Path, size_bytes: int, dice: random.Random) -> Fingerprint:
     return fingerprint(top)
 
 
+def write_sparse_tree(top: Path, size_bytes: int, dice: random.Random) -> None:
+    """It takes long to hash and little room on the disk, and no two of its chunks are alike."""
+    top.mkdir(parents=True)
+    for number in range(4):
+        with (top / str(number)).open("wb") as file:
+            for offset in range(0, size_bytes // 4, CHUNK_BYTES):
+                os.pwrite(file.fileno(), dice.randbytes(8), offset)
+
+
 def fingerprint(top: Path) -> Fingerprint:
     found = {}
     for folder, folders, files in os.walk(top):

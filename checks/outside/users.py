@@ -15,6 +15,8 @@ from duecast.lab import Lab
 
 _HASHING_S = 1.0
 """A replica is left alone this long, so that its removal cannot excuse a wrong hash."""
+_KEPT_S = 8.0
+"""Where sites have several movers, a replica is kept this long, for those that were frozen to wake."""
 _PATIENCE_S = 100.0
 """How long after the last arrival every accepted copy must have landed."""
 
@@ -55,6 +57,10 @@ class Users:
         await asyncio.sleep(_HASHING_S)
         if holders and self._record.phase == "storm" and dice.random() < 0.2:
             await self._spoil_and_ask_again(f"{name}.spoilt", dataset, holders[0], dice)
+        if self._record.phase == "crews":
+            await asyncio.sleep(_KEPT_S)
+            for site in holders:
+                self._record.last_looks.append(await self._witness.look(dataset["id"], site))
         for site in holders:
             await self._remove(f"{name}.remove.{site}", dataset, site)
         if holders and dice.random() < 0.4:

@@ -1,6 +1,7 @@
 """The table of promises, evidence and verdicts."""
 
 from checks.outside.planted import RULES, catches
+from checks.outside.planted_crews import CREW_RULES
 from checks.outside.record import Record, seconds
 from checks.outside.rules.facts import Facts
 from checks.outside.rules.wires import share_of_full_slots
@@ -12,9 +13,9 @@ def print_verdict(record: Record) -> bool:
     """True if every promise was kept, and every rule caught its planted violation."""
     facts, sound, details = Facts(record), True, []
     print(f"\n{record.phase}, seed {record.seed}: {_summary(facts)}\n{'promise':98} evidence  planted  verdict")
-    for rule in RULES:
+    for rule, plant in (RULES | CREW_RULES if record.phase == "crews" else RULES).items():
         findings = list(rule(facts))
-        wrong, caught = [finding for finding in findings if finding], catches(rule, record)
+        wrong, caught = [finding for finding in findings if finding], catches(rule, plant, record)
         verdict = f"BROKEN x{len(wrong)}" if wrong else "kept" if findings else "not tried"
         print(f"{rule.__doc__:98} {len(findings):8}  {'caught' if caught else 'MISSED':7}  {verdict}")
         details += [f"{rule.__name__}: {finding}" for finding in wrong[:_SHOWN]]

@@ -6,9 +6,10 @@ import time
 from pathlib import Path
 
 from checks.outside.api import Api
-from checks.outside.record import LANDED, SINKS, SOURCES, Heard, Json, Look, Record, Sample, Stay
+from checks.outside.record import LANDED, NEVER_S, SINKS, SOURCES, Heard, Json, Look, Receipt, Record, Sample, Stay
 from checks.outside.trees import Fingerprint, difference
 from duecast.lab import Lab
+from duecast.lab.records import read_record
 
 
 class Witness:
@@ -57,8 +58,8 @@ class Witness:
             await asyncio.sleep(0.25)
 
     def _sample(self) -> Sample:
-        counters = self._lab.links.sent_bytes()
-        return Sample(time.time(), os.getloadavg()[0], {a + b: count for (a, b), count in counters.items()})
+        began_s, counters, at_s = time.time(), self._lab.links.sent_bytes(), time.time()
+        return Sample(at_s, os.getloadavg()[0], {a + b: count for (a, b), count in counters.items()}, at_s - began_s)
 
     def _replicas_at(self, site: str) -> list[str]:
         try:
@@ -73,10 +74,32 @@ class Witness:
             self._tasks.create_task(self._look(self._datasets[request], site, request))
 
     async def _look(self, dataset: str, site: str, request: str | None) -> None:
+        self._record.looks.append(await self.look(dataset, site, request))
+
+    async def look(self, dataset: str, site: str, request: str | None = None) -> Look:
         folder, original = self._originals[dataset]
         start_s = time.time()
         found = await asyncio.to_thread(difference, self._lab.layout.replicas(site) / folder, original)
-        self._record.looks.append(Look(dataset, site, request, start_s, time.time(), found))
+        return Look(dataset, site, request, start_s, time.time(), found)
+
+
+def read_receipts(lab: Lab, site: str) -> list[Receipt]:
+    """A dataset that a new lead finds gone was freed by the old one. Chunks that it finds gone were not."""
+    receipts: list[Receipt] = []
+    for line in read_record(lab.layout.record(site)):
+        if line["event"] == "transfer":
+            size_bytes = line["bytes"] - line["resumed_bytes"]
+            receipts.append(Receipt(site, line["from"], line["dataset"], line["chunk"], size_bytes, line["t"]))
+        elif line["event"] in ("dropped", "holds"):
+            for each in (each for each in receipts if each.freed_s == NEVER_S and _frees(line, each)):
+                each.freed_s = line["t"]
+    return receipts
+
+
+def _frees(line: Json, receipt: Receipt) -> bool:
+    if line["event"] == "holds":
+        return receipt.dataset not in line["datasets"]
+    return receipt.dataset == line["dataset"] and any(first <= receipt.chunk < end for first, end in line["chunks"])
 
 
 def folder_name(dataset: Json) -> str:

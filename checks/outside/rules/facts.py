@@ -3,7 +3,7 @@
 from collections import defaultdict
 from collections.abc import Iterator
 
-from checks.outside.record import LEAF, NEVER_S, SLOT_S, Ask, Call, Fault, Harm, Heard, Json, Record, seconds
+from checks.outside.record import LEAF, NEVER_S, SLOT_S, Ask, Call, Fault, Harm, Heard, Json, Receipt, Record, seconds
 
 Findings = Iterator[str | None]
 
@@ -22,6 +22,10 @@ class Facts:
         """As first heard, on any stream."""
         for heard in record.heard:
             self.events.setdefault(heard.event["number"], heard)
+        self.receipts: dict[tuple[str, str], list[Receipt]] = defaultdict(list)
+        """By dataset and site."""
+        for receipt in record.receipts:
+            self.receipts[receipt.dataset, receipt.site].append(receipt)
 
     def when(self, time_s: float) -> str:
         return f"{time_s - self.record.samples[0].at_s:.1f}s"

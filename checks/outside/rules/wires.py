@@ -6,7 +6,7 @@ from itertools import groupby, pairwise
 from checks.outside.record import CHUNK_BYTES, RATE_BPS, SLOT_S, Fault, Limit, Sample
 from checks.outside.rules.facts import Facts, Findings
 
-_ACKNOWLEDGEMENTS = 66 / 1514
+ACKNOWLEDGEMENTS = 66 / 1514
 """The counters include at most one small frame for each full one that goes the other way."""
 _AT_ONCE_S = 1.0
 
@@ -43,7 +43,7 @@ def loss_is_noticed(facts: Facts) -> Findings:
         lowered = any(
             set(k.link) == set(arc) and k.start_s < end_s and fault.start_s < k.end_s for k in facts.record.limits
         )
-        if not lowered and max(_sent(arc, samples), _sent(arc[::-1], samples)) > 0.5 * RATE_BPS / 8 * SLOT_S:
+        if not lowered and max(sent(arc, samples), sent(arc[::-1], samples)) > 0.5 * RATE_BPS / 8 * SLOT_S:
             news = [heard.event for heard in facts.events.values() if fault.start_s <= heard.heard_s <= end_s]
             told = any(event["kind"] == "capacity_measured" and set(event["link"]) == set(arc) for event in news)
             yield None if told else f"{arc} at {facts.when(fault.start_s)} {facts.context(fault.start_s, end_s)}"
@@ -61,7 +61,7 @@ def recovers(facts: Facts) -> Findings:
 
 def share_of_full_slots(facts: Facts) -> float:
     """Shows that the load was heavy: how often a direction of a link ran at 85% or more for a whole slot."""
-    full = [_sent(arc, each) > 0.85 * RATE_BPS / 8 * SLOT_S for each in _slots(facts) for arc in each[0].sent_bytes]
+    full = [sent(arc, each) > 0.85 * RATE_BPS / 8 * SLOT_S for each in _slots(facts) for arc in each[0].sent_bytes]
     return sum(full) / len(full)
 
 
@@ -69,7 +69,7 @@ def _slots(facts: Facts) -> Iterator[list[Sample]]:
     return (list(samples) for _, samples in groupby(facts.record.samples, lambda sample: sample.at_s // SLOT_S))
 
 
-def _sent(arc: str, samples: list[Sample]) -> int:
+def sent(arc: str, samples: list[Sample]) -> int:
     return samples[-1].sent_bytes[arc] - samples[0].sent_bytes[arc]
 
 
@@ -83,16 +83,20 @@ def _plans(fault: Fault, time_s: float) -> bool:
     return fault.kind == "planned change" and fault.start_s <= time_s <= fault.end_s
 
 
-def _excess(facts: Facts, arc: str, samples: list[Sample]) -> str | None:
-    """One chunk may be under way when the window opens."""
-    start_s, end_s = samples[0].at_s, samples[-1].at_s
+def declared_bytes(facts: Facts, arc: str, samples: list[Sample]) -> float:
     limits = [(_binding_s(facts, limit), limit) for limit in facts.record.limits if set(limit.link) == set(arc)]
-    declared_bytes = 0.0
+    total_bytes = 0.0
     for before, after in pairwise(sample.at_s for sample in samples):
         lower = [each.rate_bps for binding_s, each in limits if binding_s <= before and after <= each.end_s]
-        declared_bytes += min(lower, default=RATE_BPS) / 8 * (after - before)
-    sent_bytes = _sent(arc, samples) - _ACKNOWLEDGEMENTS * _sent(arc[::-1], samples)
-    if sent_bytes <= declared_bytes + CHUNK_BYTES:
+        total_bytes += min(lower, default=RATE_BPS) / 8 * (after - before)
+    return total_bytes
+
+
+def _excess(facts: Facts, arc: str, samples: list[Sample]) -> str | None:
+    """One chunk may be under way when the window opens."""
+    start_s, end_s, most_bytes = samples[0].at_s, samples[-1].at_s, declared_bytes(facts, arc, samples)
+    sent_bytes = sent(arc, samples) - ACKNOWLEDGEMENTS * sent(arc[::-1], samples)
+    if sent_bytes <= most_bytes + CHUNK_BYTES:
         return None
     window = f"{facts.when(start_s)} to {facts.when(end_s)} {facts.context(start_s, end_s)}"
-    return f"{arc[0]} sent {arc[1]} {sent_bytes / 1e6:.2f} MB for {declared_bytes / 1e6:.2f} declared, {window}"
+    return f"{arc[0]} sent {arc[1]} {sent_bytes / 1e6:.2f} MB for {most_bytes / 1e6:.2f} declared, {window}"
