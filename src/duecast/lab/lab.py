@@ -95,7 +95,7 @@ class Lab:
                 if not down:
                     return
                 waiting_for = ", ".join(down[:8])
-            time.sleep(0.1)
+            time.sleep(max(0.1, len(self.names.sites) / 1000))  # a status lists every link
         raise LabError(f"still waiting for {waiting_for} after {timeout_s:.0f} s")
 
     def raise_if_crashed(self) -> None:
