@@ -61,7 +61,7 @@ async def play(lab: Lab, scenario: Scenario, *, kill: bool) -> str:
 
 
 def measure(sites: int, traffic: str, given: argparse.Namespace, folder: Path) -> Line:
-    """The mean of the last three slots, when as many requests end as begin."""
+    """The mean of the last three slots."""
     requests = round((3000 if traffic == "steady" else 12 * sites) * given.minutes * fleet.SPEEDUP / 24 / 60)
     scenario = msgspec.convert(fleet.scenario(sites, requests, given.minutes, 100, given.seed), Scenario)
     if given.due_hours:

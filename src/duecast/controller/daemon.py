@@ -19,17 +19,14 @@ from duecast.controller.timing import check_timing
 from duecast.controller.webhooks import read_secret
 from duecast.ledger import Ledger
 from duecast.ledger.lease import LEASE_S
-from duecast.model.errors import DuecastError, ungrouped
+from duecast.model.errors import DuecastError, Invalid, ungrouped
+from duecast.net.sockets import serve
 
 log = logging.getLogger(__name__)
 
-BACKLOG = 4096
-"""Every mover connects at once after a failover."""
-ACCEPTS = 16
-"""In one round of the event loop. A thousand TLS handshakes in a row would silence the heartbeats for so long that
-the movers hang up and all call again."""
+USERS = 4096
+"""That may be in a TLS handshake at once."""
 IDLE_S = 75.0
-"""An idle connection holds a quarter of a megabyte of TLS buffers."""
 
 
 async def run_controller(cluster: Cluster, name: str) -> None:
@@ -57,27 +54,23 @@ async def run_controller(cluster: Cluster, name: str) -> None:
         )
         await runner.setup()
         stack.push_async_callback(runner.cleanup)
-        address = cluster.controllers[name].address
-        stack.callback((await _listen(runner, address, credentials)).close)
-        log.info("controller %s listens on %s", name, address)
-
-        await _stand(controller)
+        await _stand(controller, runner)
 
 
-async def _listen(runner: web.AppRunner, address: str, credentials: Credentials) -> asyncio.Server:
+async def _listen(controller: Controller, runner: web.AppRunner) -> None:
     assert runner.server
-    server = await asyncio.get_running_loop().create_server(
-        runner.server, *split_address(address), ssl=credentials.listening, backlog=ACCEPTS
-    )
-    for listening in server.sockets:  # asyncio has one number for both
-        with listening.dup() as same:
-            same.listen(BACKLOG)
-    return server
+    address, sites = controller.cluster.controllers[controller.name].address, len(controller.cluster.sites)
+    log.info("controller %s listens on %s", controller.name, address)
+    try:  # when a controller starts, every mover calls at once
+        await serve(split_address(address), controller.credentials.listening, runner.server, sites + USERS)
+    except OSError as error:
+        raise Invalid("address", f"cannot listen on {address}: {error.strerror}") from None
 
 
-async def _stand(controller: Controller) -> None:
+async def _stand(controller: Controller, runner: web.AppRunner) -> None:
     with ungrouped(DuecastError):  # so that the operator gets its one line
         async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(_listen(controller, runner))
             tasks.create_task(controller.standing.keep_time(lambda: controller.leader))
             await asyncio.to_thread(warm_up)
             collector.sweep()

@@ -54,6 +54,7 @@ class Control:
         self._heard_s = time.monotonic()  # when the leader last spoke
         self._lost_s = time.monotonic()
         self._direct: ClientWebSocketResponse | None = None
+        self._acknowledged = True  # the inventory before the last, by the time that the last was sent
         self._beat_s, self._pause_s = core.settings.beat_s(sites), pause_s(core.settings, sites)
         self._routine_gap_s = min(self._beat_s, sites / MESSAGES_PER_S)
         self._patience_s = max(core.settings.silence_s / 4, 1.5 * self._beat_s)
@@ -145,7 +146,7 @@ class Control:
     @property
     def _is_cut_off(self) -> bool:
         """A leader that is merely busy is left alone: every mover's detour would cost it a handshake."""
-        return not (self._direct and is_acknowledged(self._direct))
+        return not (self._direct and self._acknowledged)
 
     async def _call_through(self, neighbour: str, controller: str) -> None:
         self._detours[controller] += 1
@@ -206,7 +207,7 @@ class Control:
             while not self.may_speak():
                 await asyncio.sleep(gap_s)
             self.news.clear()
-            sent_s = time.monotonic()
+            sent_s, self._acknowledged = time.monotonic(), is_acknowledged(socket)
             inventory = self._core.inventory(
                 full=not number, free_bytes=self._inbox.free_bytes, date_s=time.time(), now_s=sent_s
             )

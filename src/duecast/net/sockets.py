@@ -18,6 +18,8 @@ HANDSHAKE_S = 30.0
 MAX_HANDSHAKES = 256
 """One more drops the oldest, so that callers who say nothing cannot keep the others out."""
 ACCEPT_AGAIN_S = 0.1
+ACCEPTS = 16
+"""In one round of the event loop. A thousand handshakes in a row would hold up everything else for seconds."""
 
 
 async def connect(address: tuple[str, int], context: ssl.SSLContext, name: str, protocol: AnyProtocol) -> None:
@@ -35,8 +37,14 @@ async def connect(address: tuple[str, int], context: ssl.SSLContext, name: str, 
     raise failure
 
 
-async def serve(address: tuple[str | None, int], context: ssl.SSLContext, greet: Callable[[], AnyProtocol]) -> None:
-    """Listens, on every interface if there is no host, until it is cancelled. Then it ends every connection."""
+async def serve(
+    address: tuple[str | None, int], context: ssl.SSLContext, greet: Callable[[], AnyProtocol], more_callers: int = 0
+) -> None:
+    """Listens, on every interface if there is no host, until it is cancelled. Then it ends every connection.
+
+    It has room for `more_callers` at once, beyond the usual number.
+    """
+    room = MAX_HANDSHAKES + more_callers
     handshakes: dict[asyncio.Task[None], None] = {}  # the oldest first
     transports: WeakSet[TlsTransport] = WeakSet()
 
@@ -52,19 +60,24 @@ async def serve(address: tuple[str | None, int], context: ssl.SSLContext, greet:
         while True:
             await _ready(listener, loop.add_reader, loop.remove_reader)
             try:
-                raw, _ = listener.accept()
+                for _ in range(ACCEPTS):
+                    begin(listener.accept()[0])
+            except BlockingIOError:
+                continue
             except OSError as error:  # the caller has left, or descriptors have run out
                 log.debug("cannot accept a caller: %s", error)
                 await asyncio.sleep(ACCEPT_AGAIN_S)
-                continue
-            if len(handshakes) >= MAX_HANDSHAKES:
-                next(iter(handshakes)).cancel()
-            handshakes[task := tasks.create_task(admit(raw))] = None
-            task.add_done_callback(handshakes.pop)
-            task.add_done_callback(lambda _, raw=raw: raw.close())  # type: ignore[misc]  # it may never have run
+
+    def begin(raw: socket.socket) -> None:
+        if len(handshakes) >= room:
+            del handshakes[oldest := next(iter(handshakes))]
+            oldest.cancel()
+        handshakes[task := tasks.create_task(admit(raw))] = None
+        task.add_done_callback(lambda _: handshakes.pop(task, None))
+        task.add_done_callback(lambda _: raw.close())  # it may never have run
 
     with ExitStack() as stack:
-        listeners = [stack.enter_context(listener) for listener in _listen(await _resolve(*address))]
+        listeners = [stack.enter_context(listener) for listener in _listen(await _resolve(*address), room)]
         try:
             async with asyncio.TaskGroup() as tasks:
                 for listener in listeners:
@@ -74,11 +87,11 @@ async def serve(address: tuple[str | None, int], context: ssl.SSLContext, greet:
                 transport.abort()
 
 
-def _listen(addresses: Sequence[tuple[Any, ...]]) -> list[socket.socket]:
+def _listen(addresses: Sequence[tuple[Any, ...]], backlog: int) -> list[socket.socket]:
     listeners: list[socket.socket] = []
     for family, _, _, _, own in dict.fromkeys(addresses):
         try:
-            listeners.append(socket.create_server(own, family=family, backlog=MAX_HANDSHAKES))
+            listeners.append(socket.create_server(own, family=family, backlog=backlog))
             listeners[-1].setblocking(False)
         except OSError as error:  # a machine may lack IPv6, but not every address
             if error.errno not in (errno.EAFNOSUPPORT, errno.EADDRNOTAVAIL) or family != socket.AF_INET6:

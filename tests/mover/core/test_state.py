@@ -192,3 +192,14 @@ def test_a_removal_waits_for_the_check_of_a_replica_and_no_longer(asked_for_agai
     story.core.landing_ended(DATA.id, story.now_s)
     assert story.take(Free) == [Free(DATA.id)] * (not asked_for_again)
     assert story.inventory().holdings[DATA.id].landed == asked_for_again
+
+
+def test_a_landing_and_a_trouble_are_urgent_news_and_a_chunk_is_not() -> None:
+    story = Story(Stored(DATA, span(0, 2)))
+    assert (story.core.has_news, story.core.has_urgent_news) == (True, False)
+    story.core.holds(LANDED)
+    assert story.core.has_urgent_news
+    story.inventory()
+    assert not story.core.has_urgent_news
+    story.core.trouble("the store is full")
+    assert story.core.has_urgent_news

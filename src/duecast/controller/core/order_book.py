@@ -28,7 +28,7 @@ class OrderBook:
         """For each link, merged and in order. Missing if out of date."""
         self._duties: list[dict[str, Duty]] = [{} for _ in self._backbone.names]
         self._sites_of: defaultdict[str, set[int]] = defaultdict(set)
-        self._due_s: dict[int, float] = {}
+        self._due_s = dict.fromkeys(range(len(self._duties)), 0.0)
         """The sites that need new orders, and how soon."""
         self._sent_s = [0.0] * len(self._backbone.names)
 
@@ -77,6 +77,8 @@ class OrderBook:
         if self._duties[site].get(duty.dataset.id) != duty:
             self._duties[site][duty.dataset.id] = duty
             self._sites_of[duty.dataset.id].add(site)
+            if self._due_s.get(site) == 0:  # as in a takeover, which assigns every duty
+                return
             settings = self._planner.settings
             if any(promised_s < self.reach_round * settings.round_s for _, promised_s in duty.promises):
                 self.renew(site)
