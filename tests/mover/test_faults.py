@@ -19,6 +19,7 @@ from duecast.mover import inbox, protocol
 from duecast.mover.core.inlet import Inlet
 from duecast.mover.dialer import Dialer
 from duecast.mover.protocol import Ask, Have, Pace, Piece, Refusal, Watch
+from duecast.mover.store.copy import DiskCopy
 from duecast.mover.store.parts import Parts
 from duecast.net import tls
 from tests.mover.rig import CHUNK_BYTES, Rig, until
@@ -286,3 +287,22 @@ async def test_a_chunk_that_a_freeze_catches_on_its_way_to_the_disk_is_not_dated
     await lands_intact(rig, "b", dataset)
     assert rig.recorded("b", "transfer")[0]["start"] > began_s + rig.cluster.settings.silence_s / 2
     assert "cannot write" not in rig.troubles("b")
+
+
+async def test_a_mover_that_is_asked_to_stop_keeps_the_chunk_that_it_is_writing(
+    rig: Rig, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    dataset, syncing, sync = await rig.publish_noise("a", CHUNK_BYTES - 1000), threading.Event(), DiskCopy.sync
+
+    def slow_sync(copy: DiskCopy) -> None:
+        sync(copy)
+        syncing.set()
+        time.sleep(0.5)
+
+    monkeypatch.setattr(DiskCopy, "sync", slow_sync)
+    await rig.order("b", dataset, "a")
+    await until(syncing.is_set)
+    await rig.stop("b")
+    await rig.start("b")
+    await rig.order("b", dataset, "a")
+    await lands_intact(rig, "b", dataset)

@@ -54,6 +54,7 @@ async def _run_alone(cluster: Cluster, site: str, record: Record, session: Clien
             async with asyncio.TaskGroup() as tasks:
                 await Mover(cluster, Keeper(core, store, record, threads, tasks), Dialer(cluster, site, session)).run()
         finally:
+            threads.write.shutdown()  # first, or a chunk that is being written would have to cross its link again
             store.close()
             threads.close()
 
