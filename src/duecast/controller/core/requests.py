@@ -49,6 +49,11 @@ class Requests:
                 self._sites.pinned[record.dataset.id] = (0, 0)
                 self._planner.restore(promise := self._promise_from(record, plans[record.id]))
                 self._assume_holdings(promise)
+                # What a plan implies cannot show that any of it is done. Sifting them all took a third of a takeover.
+                if promise.plan.served <= promise.destinations and record.dataset.id not in self.active:
+                    self._sites.stale_datasets.discard(record.dataset.id)
+                else:
+                    self._sites.stale_datasets.add(record.dataset.id)
                 self._activate(record)
                 self.publish_plan(promise, save=False)
         self._ended = deque(sorted(self._ended, key=lambda record: record.ended_s or 0))
