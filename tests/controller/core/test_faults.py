@@ -378,3 +378,11 @@ def test_a_new_leaders_wait_for_a_silent_site_is_not_added_to_the_time_that_a_re
     stage.core.tick(stage.now_s)
     assert not stage.core.settled
     stage.promise("a", "b", 100, 60)
+
+
+def test_a_controller_that_hears_nobody_doubts_itself_before_it_calls_every_site_down() -> None:
+    stage = Stage("a-b b-c")
+    for silent, wait_s, down in ("abc", 15, 0), ("bc", 3, 0), ("", 1, 0), ("abc", 30, 3):
+        stage.silent = set(silent)
+        stage.wait(wait_s)
+        assert len(stage.told("site_down")) == down

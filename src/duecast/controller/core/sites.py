@@ -1,5 +1,6 @@
 """What the movers have reported: who is up, and what they hold. Soft state, but for the list of sites that are down."""
 
+import math
 from collections.abc import Mapping
 from dataclasses import dataclass, field
 from itertools import islice
@@ -69,6 +70,7 @@ class Sites:
         planner.down = {numbers[name] for name, _ in saved_in(saved, "site", DownRecord) if name in numbers}
         self.awaited = set(range(len(self._names))) - planner.down
         """Sites that are thought to be up, and have not yet reported to this leader."""
+        self._heard_any_s = -math.inf
         self.stale_datasets: set[str] = set()
         """Whose holdings have changed since the last replan."""
         self.pinned: dict[str, tuple[int, int]] = {}
@@ -96,6 +98,7 @@ class Sites:
         )
         state.free_bytes, state.clock_offset_s = inventory.free_bytes, inventory.clock_s - now_s
         state.movers = inventory.movers
+        self._heard_any_s = now_s
         self.reserve_for_unpacking(site, 0)
         if site in self.awaited:
             self.awaited.remove(site)
@@ -171,12 +174,14 @@ class Sites:
     def find_silent(self, now_s: float) -> list[int]:
         """Mark the sites that have fallen silent as down, and return them."""
         settings = self._planner.settings
-        deaf_s, self._checked_s = now_s - self._checked_s - settings.silence_s / 2, now_s
+        passed_s, self._checked_s = now_s - self._checked_s, now_s
         self._wait_for_stragglers()
+        # A controller that was paused knows nothing of the sites. One that hears none of them doubts itself for a time.
+        deaf = passed_s > settings.silence_s / 2 or 1 / 3 < (now_s - self._heard_any_s) / settings.silence_s < 2
         silent = []
         for site, state in enumerate(self._states):
-            if deaf_s > 0:  # this controller was not listening, which says nothing about the site
-                state.heard_s = min(now_s, state.heard_s + deaf_s + settings.silence_s / 2)
+            if deaf:
+                state.heard_s = min(now_s, state.heard_s + passed_s)
             elif now_s - state.heard_s >= settings.silence_s and site not in self._planner.down:
                 silent.append(site)
         for site in silent:
