@@ -17,7 +17,7 @@ from aiohttp import ClientSession, web
 from duecast.config import Cluster, ClusterFile
 from duecast.model.chunks import Chunks, from_runs
 from duecast.model.dataset import Dataset
-from duecast.model.orders import INVITATION, KNOCK, Duty, Fetch, Holding, Inventory, Orders, Pull, Rates
+from duecast.model.orders import INVITATION, KNOCK, Duty, Fetch, Holding, Inventory, MoverState, Orders, Pull, Rates
 from duecast.mover.daemon import run_mover
 from duecast.net import certificates, tls
 
@@ -53,12 +53,15 @@ class Rig:
         chunk_bytes: int = CHUNK_BYTES,
         hosts: Mapping[str, str] = {},
         sites: Mapping[str, dict[str, object]] = {},
+        movers: Mapping[str, int] = {},
     ) -> None:
-        """`sites` has further keys for some sites' tables in the cluster file."""
+        """`sites` has further keys for some sites' tables in the cluster file. `movers` is as for the lab."""
         self._hosts = defaultdict(lambda: "127.0.0.1", hosts)
         self.folder, pairs = folder, [link.split("-") for link in links.split()]
         self.ports = {name: free_port() for name in sorted({"leader", *(name for pair in pairs for name in pair)})}
         self.sites = [name for name in self.ports if name != "leader"]
+        crews = {site: [f"{site}.{n + 1}" for n in range(1, movers.get(site, 1))] for site in self.sites}
+        self.ports |= {name: free_port() for names in crews.values() for name in names}
         self._file: dict[str, Any] = {
             "controllers": [{"name": "leader"}],
             "ledger": {"endpoints": ["127.0.0.1:1"]},
@@ -68,6 +71,8 @@ class Rig:
             "links": [{"a": a, "b": b, "rate": f"{rate_bps}bps"} for a, b in pairs],
             "settings": {"slot": slot, "chunk": f"{chunk_bytes}B"},
         }
+        for entry in self._file["sites"]:
+            entry["movers"] = [{"name": name} for name in crews[entry["name"]]]
         self.cluster = self.cluster_seeing()
         self.data = folder / "data"
         self.data.mkdir()
@@ -83,7 +88,9 @@ class Rig:
     def cluster_seeing(self, **ports: int) -> Cluster:
         """The cluster as a mover sees it for which some daemons are at other ports."""
         file = json.loads(json.dumps(self._file))
-        for entry in file["controllers"] + file["sites"]:
+        for entry in (
+            file["controllers"] + file["sites"] + [mover for site in file["sites"] for mover in site["movers"]]
+        ):
             entry["address"] = f"{self._hosts[entry['name']]}:{(self.ports | ports)[entry['name']]}"
         return Cluster(msgspec.convert(file, ClusterFile), self.folder / "cluster.toml")
 
@@ -102,13 +109,22 @@ class Rig:
             await self._runner.cleanup()
         self._runner = None
 
-    async def start(self, *sites: str, cluster: Cluster | None = None) -> None:
-        for site in sites:
+    async def start(self, *names: str, cluster: Cluster | None = None) -> None:
+        for name in names:
+            site = self.cluster.site_of(name)
             self.inventories[site].clear()
-            mover = run_mover(cluster or self.cluster, site, record=self.folder / f"{site}.jsonl")
-            self._movers[site] = asyncio.create_task(mover)
+            mover = run_mover(cluster or self.cluster, name, record=self.folder / f"{site}.jsonl")
+            self._movers[name] = asyncio.create_task(mover)
         if self._runner:
-            await until(lambda: all(self.inventories[site] or self._movers[site].done() for site in sites))
+            await until(lambda: all(self.is_at_work(name) or self._movers[name].done() for name in names))
+
+    def crew(self, site: str) -> dict[str, MoverState]:
+        return {mover.name: mover for last in self.inventories[site][-1:] for mover in last.movers}
+
+    def is_at_work(self, name: str) -> bool:
+        site = self.cluster.site_of(name)
+        crew = self.crew(site)
+        return crew[name].state != "away" if crew else bool(self.inventories[site])
 
     async def stop(self, *sites: str) -> None:
         movers = [self._movers.pop(site) for site in sites]

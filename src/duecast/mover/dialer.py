@@ -69,8 +69,8 @@ class Dialer:
     def _noting_failure(self, name: str, mover: str) -> Iterator[None]:
         try:
             yield
-        except OSError:
-            self.choices[name].failed(mover, time.monotonic())
+        except OSError as error:
+            self.choices[name].failed(mover, time.monotonic(), hung=isinstance(error, TimeoutError))
             raise
 
     async def _open(

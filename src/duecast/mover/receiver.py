@@ -46,7 +46,8 @@ class Receiver:
             self.hang_up()
 
     def hang_up(self) -> None:
-        self._choice.failed(self._mover, time.monotonic())
+        self._choice.failed(self._mover, time.monotonic(), hung=True)
+        self._moving_on = True
         self._hung_up.set()
 
     async def run(self) -> None:
@@ -57,9 +58,10 @@ class Receiver:
                 socket = await self._dialer.link(self._neighbour, self._mover, patience_s)
             except OSError as error:
                 log.debug("cannot reach %s: %s", self._neighbour, error)
+                self._moving_on = True
             else:
                 await self._use(socket)
-            if not self._moving_on:
+            if not (self._moving_on and self._choice.untried(self._core.rank, time.monotonic())):
                 await self._pause()
 
     async def _pause(self) -> None:

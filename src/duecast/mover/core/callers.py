@@ -41,23 +41,30 @@ class Choice:
         self._listed, self._silence_s = listed, settings.silence_s
         self._offset = zlib.crc32(site.encode())  # or all neighbours that have one mover would choose the same
         self._live: Sequence[str] = ()
-        self._failed_s: dict[str, float] = {}
+        self._failures: dict[str, tuple[bool, float]] = {}  # whether it hung, and when
 
     def would_move(self, current: str, live: Sequence[str], rank: int, now_s: float) -> bool:
         """Call when the current mover says which are at work."""
         self._live = [name for name in live if name in self._listed]
-        self._failed_s.pop(current, None)
+        self._failures.pop(current, None)
         return current in self._live and self.best(rank, now_s)[0] != current
 
-    def failed(self, mover: str, now_s: float) -> None:
-        self._failed_s[mover] = now_s
+    def failed(self, mover: str, now_s: float, *, hung: bool) -> None:
+        """One that refuses is quick to try again, and may only be changing its lead. One that hangs is neither."""
+        self._failures[mover] = hung, now_s
 
-    def best(self, rank: int, now_s: float) -> tuple[str, float]:
-        """For this site's mover of that rank. Also how long to wait for an answer: not long, if there are others."""
+    def untried(self, rank: int, now_s: float) -> str | None:
+        """The best for this site's mover of that rank, of those that have not failed lately."""
         for names in self._live, self._listed:
             turn = (self._offset + rank) % len(names) if names else 0
             for name in (*names[turn:], *names[:turn]) if len(self._listed) > 1 else ():
-                if name not in self._failed_s or now_s - self._failed_s[name] > 2 * self._silence_s:
-                    return name, self._silence_s / 4
-        longest_ago = min(self._listed, key=lambda name: self._failed_s.get(name, now_s))
-        return longest_ago, self._silence_s
+                if name not in self._failures or now_s - self._failures[name][1] > 2 * self._silence_s:
+                    return name
+        return None
+
+    def best(self, rank: int, now_s: float) -> tuple[str, float]:
+        """Also how long to wait for an answer: not long, if there are others to try."""
+        if name := self.untried(rank, now_s):
+            return name, self._silence_s / 4
+        (hung, _), name = min((self._failures.get(name, (True, now_s)), name) for name in self._listed)
+        return name, self._silence_s / (1 if hung or len(self._listed) == 1 else 4)

@@ -110,15 +110,14 @@ class _Crewman:
 
     async def _keep_seat(self) -> None:
         """Until another has it, or the store does not answer, or the site would do better with another."""
-        seat, lease_s, heard_s = self._seat, self._timing.lease_s, time.monotonic()
+        seat, lease_s = self._seat, self._timing.lease_s
         with suppress(TimeoutError):
             while True:
                 async with asyncio.timeout(seat.until_s + 2 * lease_s - time.monotonic()):
                     while (beaten := await self._with_seat(seat.beat)) is None:
                         await asyncio.sleep(self._timing.beat_s)
                     unheard = await self._with_seat(seat.take_unheard)
-                heard_s = time.monotonic() if self._lead and self._lead.is_heard() else heard_s
-                if not beaten or (unheard and time.monotonic() - heard_s > lease_s):
+                if not beaten or (self._lead and self._lead.should_make_way(asked=bool(unheard))):
                     return
                 await asyncio.sleep(self._timing.beat_s)
 

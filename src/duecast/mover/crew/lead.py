@@ -64,11 +64,15 @@ class Lead(Mover):
         self._lines: dict[Member, _Line] = {}
         self._to_collect: set[str] = set()
         self._collect_soon = asyncio.Event()
+        self._heard_s = time.monotonic()  # when it last had a controller
         self._control.may_speak = seat.holds
         keeper.listeners.append(self._tell_change)
 
-    def is_heard(self) -> bool:
-        return self._control.leader is not None
+    def should_make_way(self, *, asked: bool) -> bool:
+        """Call at every beat. It is `asked` by a mover that reaches a controller, but not this lead."""
+        now_s = time.monotonic()
+        self._heard_s = now_s if self._control.leader else self._heard_s
+        return self._crew.should_make_way(now_s) or (asked and now_s - self._heard_s > self._crew.timing.lease_s)
 
     def _routes(self) -> list[web.RouteDef]:
         return [web.get("/v1/crew", self._attend)]

@@ -41,6 +41,7 @@ class LeadCore(MemberCore):
         """The site's movers, by the cluster file."""
         self._own = Member(name, Report(now_s), now_s)
         self._members = [self._own]
+        self._best_placed_s = now_s
         self._shares, self._number = Shares(), 0
         self._readings = {link: Readings(self.timing.measure_s / 3) for link in neighbours}
 
@@ -98,8 +99,17 @@ class LeadCore(MemberCore):
         super().holds(stored)
 
     def inventory(self, *, full: bool, free_bytes: int, date_s: float, now_s: float) -> Inventory:
+        """The site has gone on under the saved orders. To own none would make its chunks count as lost for a moment."""
         inventory = super().inventory(full=full, free_bytes=free_bytes, date_s=date_s, now_s=now_s)
-        return replace(inventory, movers=self.roll_call())
+        return replace(inventory, obeying=self.obeying, movers=self.roll_call())
+
+    def should_make_way(self, now_s: float) -> bool:
+        """Chunks are dealt by what the lead hears of its neighbours, so one that reaches more of them should lead."""
+        needed = {name for name, inlet in self.intake.inlets.items() if inlet.needed}
+        own = needed.intersection(self._own.report.connected)
+        if not any(own < needed.intersection(member.report.connected) for member in self._members):
+            self._best_placed_s = now_s
+        return now_s - self._best_placed_s > self.settings.silence_s
 
     def roll_call(self) -> tuple[MoverState, ...]:
         states = {name: MoverState(name, "away") for name in self.listed}

@@ -1,0 +1,118 @@
+"""What 1, 2, 4 and 8 movers at each of two sites carry over one unshaped link. See journal/several-movers.md.
+
+python -m bench.crew [RUNS] [FILES] [MOVERS ...]
+
+Each mover is held to a core of its own, which stands for its machine, so eight need 16 idle cores. The stores are in
+/dev/shm, since one disk would be the limit. There are 2 GB for each mover, in one dataset of so many files.
+"""
+
+import asyncio
+import os
+import shutil
+import sys
+import time
+from functools import partial
+from pathlib import Path
+from tempfile import TemporaryDirectory
+from typing import NamedTuple
+
+import psutil
+
+from duecast.lab.files import write_noise
+from duecast.lab.processes import Child, run_daemon
+from duecast.mover.daemon import run_mover
+from tests.mover.rig import Rig, until
+
+EACH_BYTES, CHUNK_BYTES, RATE_BPS = 2 * 10**9, 16 * 10**6, 10**11
+
+
+class Outcome(NamedTuple):
+    """In MB/s, but for the last."""
+
+    published: float
+    carried: float
+    """From the orders until the last chunk is verified and durable."""
+    landed: float
+    mb_per_cpu_s: float
+
+
+def work(rig: Rig, name: str, core: int) -> None:
+    os.sched_setaffinity(0, {core})
+    run_daemon(run_mover(rig.cluster, name, record=rig.folder / f"{rig.cluster.site_of(name)}.jsonl"))
+
+
+def idlest_cores() -> list[int]:
+    busy = psutil.cpu_percent(0.5, percpu=True)
+    return sorted(os.sched_getaffinity(0), key=busy.__getitem__)
+
+
+def lay_out(folder: Path, size_bytes: int, files: int) -> None:
+    """Also touches the memory that the replica will take, since a virtual machine pays dearly for cold pages."""
+    block = write_noise(folder / "block", 10**7).read_bytes()
+    (folder / "block").unlink()
+    for name, size in *((str(number), size_bytes // files) for number in range(files)), ("warm", size_bytes):
+        with (folder / name).open("wb") as file:
+            for offset in range(0, size, len(block)):
+                file.write(block[: size - offset])
+
+
+async def measure(rig: Rig, movers: list[Child]) -> Outcome:
+    def cpu_s() -> float:
+        return sum(sum(psutil.Process(child.pid).cpu_times()[:2]) for child in movers)
+
+    await rig.start_leader()
+    try:
+        await until(lambda: all(map(rig.is_at_work, rig.cluster.mover_addresses)), 60)
+        await asyncio.sleep(2)
+        (rig.data / "warm").rename(rig.folder / "warm")
+        start_s = time.monotonic()
+        dataset = await rig.publish("a", rig.data)
+        size_mb, publishing_s = dataset.size_bytes / 1e6, time.monotonic() - start_s
+        await asyncio.to_thread((rig.folder / "warm").unlink)
+        await rig.order("a", serve_bps=RATE_BPS)
+        start_s, before_s = time.monotonic(), cpu_s()
+        await rig.order("b", dataset, "a", rate_bps=RATE_BPS)
+        await until(lambda: rig.held("b", dataset) == dataset.whole, 300)
+        carrying_s, used_s = time.monotonic() - start_s, cpu_s() - before_s
+        await until(lambda: rig.landed("b", dataset), 300)
+        landing_s = time.monotonic() - start_s
+        assert len(rig.recorded("b", "transfer")) == dataset.chunks, "a chunk crossed twice"
+        return Outcome(size_mb / publishing_s, size_mb / carrying_s, size_mb / landing_s, size_mb / used_s)
+    finally:
+        await rig.stop_leader()
+
+
+def run(folder: Path, count: int, files: int) -> Outcome:
+    folder.mkdir()
+    rig = Rig(folder, "a-b", slot="10s", rate_bps=RATE_BPS, chunk_bytes=CHUNK_BYTES, movers=dict.fromkeys("ab", count))
+    lay_out(rig.data, count * EACH_BYTES, files)
+    places = zip(rig.cluster.mover_addresses, idlest_cores(), strict=False)
+    movers = [Child(partial(work, rig, name, core), folder / "log") for name, core in places]
+    try:
+        return asyncio.run(measure(rig, movers))
+    except AssertionError:
+        print((folder / "log").read_text())
+        raise
+    finally:
+        for child in movers:
+            child.kill()
+        shutil.rmtree(folder)
+
+
+def main(folder: Path, runs: int = 3, files: int = 64, *counts: int) -> None:
+    outcomes: dict[int, list[Outcome]] = {count: [] for count in counts or (1, 2, 4, 8)}
+    for _ in range(runs):
+        for count, own in outcomes.items():
+            busy = psutil.cpu_percent(0.5) * (os.cpu_count() or 1) / 100
+            own.append(run(folder / "run", count, files))
+            figures = ", ".join(f"{name} {value:.0f}" for name, value in own[-1]._asdict().items())
+            print(f"{count} mover(s): {figures}; {busy:.0f} cores were busy before", flush=True)
+    first = outcomes[min(outcomes)]
+    for count, own in outcomes.items():
+        ratios = (f"{each.carried / alone.carried:.1f}" for each, alone in zip(own, first, strict=True))
+        print(f"{count} carried {', '.join(ratios)} times what {min(outcomes)} did")
+
+
+if __name__ == "__main__":
+    with TemporaryDirectory(dir="/dev/shm") as scratch:
+        main(Path(scratch), *map(int, sys.argv[1:]))

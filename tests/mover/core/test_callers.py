@@ -1,0 +1,26 @@
+from duecast.mover.core.callers import Callers, Choice
+from tests.mover.core.story import SETTINGS
+
+
+def test_a_caller_that_has_frozen_leaves_its_part_of_the_link_to_the_others() -> None:
+    callers = Callers(SETTINGS)
+    for caller in "x", "x.2":
+        callers.heard("x", caller, 0.0)
+    assert [callers.share("x", caller, 1.0) for caller in ("x", "x.2")] == [0.5, 0.5]
+    callers.heard("x", "x.2", 1.0)
+    assert [callers.share("x", caller, 2.0) for caller in ("x", "x.2")] == [0.0, 1.0]
+
+
+def test_a_sites_movers_spread_over_those_of_the_neighbour_that_are_at_work() -> None:
+    choice = Choice("here", "pqrstu", SETTINGS)
+    choice.would_move("p", ["p", "s", "u", "unlisted"], 0, 0.0)
+    assert sorted(choice.best(rank, 0.0)[0] for rank in range(6)) == list("ppssuu")
+
+
+def test_while_the_neighbour_replaces_a_frozen_lead_it_is_not_that_one_that_is_called_again() -> None:
+    choice = Choice("here", ["frozen", "changing"], SETTINGS)
+    choice.failed("frozen", 1.0, hung=True)
+    choice.failed("changing", 1.1, hung=False)
+    assert choice.best(0, 1.2) == ("changing", SETTINGS.silence_s / 4)  # it may have frozen since
+    choice.failed("changing", 1.9, hung=True)
+    assert choice.best(0, 2.0) == ("frozen", SETTINGS.silence_s)  # or the way there is long

@@ -1,0 +1,141 @@
+"""Site `a` has two movers, `b` three and `c` one. Crashes and freezes are in tests/cluster/test_several_movers.py."""
+
+import asyncio
+import time
+from collections import Counter
+from collections.abc import AsyncIterator
+from pathlib import Path
+
+import pytest
+from aiohttp import ClientSession, WSServerHandshakeError
+
+from duecast.mover.core.crew.messages import Hash
+from duecast.mover.crew.stores import FollowerStore
+from duecast.mover.store.disk import open_store
+from duecast.net import tls
+from tests.mover.rig import CHUNK_BYTES, Rig, free_port, until
+from tests.mover.trees import awkward_tree, describe, flip_bit
+
+
+@pytest.fixture
+async def idle_rig(tmp_path: Path) -> AsyncIterator[Rig]:
+    rig = Rig(tmp_path, "a-b b-c", movers={"a": 2, "b": 3}, slot="10s")
+    await rig.start_leader()
+    yield rig
+    await rig.close()
+
+
+@pytest.fixture
+async def rig(idle_rig: Rig) -> Rig:
+    """Each site's first mover leads."""
+    await idle_rig.start(*idle_rig.sites)
+    await idle_rig.start("a.2", "b.2", "b.3")
+    return idle_rig
+
+
+async def test_a_tree_is_spread_over_all_the_movers_forwarded_landed_and_removed(rig: Rig) -> None:
+    tree = awkward_tree(rig.data / "tree")
+    dataset = await rig.publish("a", tree)
+    await rig.order("b", dataset, "a", rate_bps=10**7)
+    await rig.order("c", dataset, "b")
+    await until(lambda: rig.landed("b", dataset) and rig.landed("c", dataset))
+    for site in "bc":
+        assert describe(rig.replica(site, dataset)) == describe(tree)
+        assert set(Counter(line["chunk"] for line in rig.recorded(site, "transfer")).values()) == {1}
+    assert all(mover.received_bytes >= CHUNK_BYTES for mover in rig.crew("b").values())
+
+    await rig.order("b", removals=(dataset.id,))
+    await until(lambda: not rig.replica("b", dataset).exists())
+    await rig.order("b", dataset, "c", rate_bps=10**7)
+    await until(lambda: rig.replica("b", dataset).exists())
+    assert describe(rig.replica("b", dataset)) == describe(tree)
+    assert not rig.troubles("b")
+
+
+@pytest.mark.parametrize("slow_end", ["rate_bps", "serve_bps"])
+async def test_either_end_alone_holds_all_the_movers_together_to_a_lower_rate(rig: Rig, slow_end: str) -> None:
+    dataset, rates_bps = await rig.publish_noise("a", 2_000_000), {"rate_bps": 80_000_000, "serve_bps": 80_000_000}
+    rates_bps[slow_end] = 8_000_000
+    await rig.order("a", serve_bps=rates_bps["serve_bps"])
+    await asyncio.sleep(0.3)
+    start_s = time.monotonic()
+    await rig.order("b", dataset, "a", rate_bps=rates_bps["rate_bps"])
+    await until(lambda: rig.held("b", dataset) == dataset.whole)
+    assert time.monotonic() - start_s > 2.0
+
+
+@pytest.mark.parametrize("helps", [True, False])
+async def test_publishing_through_a_follower_gives_the_dataset_that_one_mover_would(
+    rig: Rig, monkeypatch: pytest.MonkeyPatch, helps: bool
+) -> None:
+    jobs, hash_batch = list[Hash](), FollowerStore.hash
+
+    def note(store: FollowerStore, job: Hash) -> bytes:
+        jobs.append(job)
+        if not helps:
+            raise FileNotFoundError("its roots are not mounted")
+        return hash_batch(store, job)
+
+    monkeypatch.setattr(FollowerStore, "hash", note)
+    (rig.data / "large").write_bytes(bytes(range(251)) * 400_000)
+    status, body = await rig.call("b.3", "/v1/publish", {"site": "b", "path": str(rig.data)})
+    with open_store(rig.folder / "alone", [rig.data]) as alone:
+        assert (status, body["id"]) == (200, alone.publish(str(rig.data), None, CHUNK_BYTES).stored.dataset.id)
+    assert len(jobs) >= 2
+    await until(lambda: helps != ("cannot help to publish" in rig.troubles("b")))
+
+
+async def test_damage_that_a_follower_finds_is_reported_by_the_lead_and_never_passed_on(rig: Rig) -> None:
+    dataset = await rig.publish_noise("a", 3_000_000)
+    for chunk in range(30):
+        flip_bit(rig.data / "noise" / "file", chunk * CHUNK_BYTES)
+    await rig.order("b", dataset, "a")
+    await until(lambda: rig.held("a", dataset) == 1 << 30)
+    assert not rig.held("b", dataset) & ~(1 << 30)
+
+
+async def test_a_mover_that_cannot_reach_the_neighbour_is_left_out_and_the_link_is_not_blamed(idle_rig: Rig) -> None:
+    rig = idle_rig
+    await rig.start("b", "c")
+    await rig.start("b.2", cluster=rig.cluster_seeing(c=free_port()))
+    dataset = await rig.publish_noise("c", 4_000_000)
+    await rig.order("b", dataset, "c", rate_bps=10**7)
+    await until(lambda: rig.landed("b", dataset))
+    assert (rig.crew("b")["b.2"].received_bytes, rig.measurements("b", "c")) == (0, [])
+
+
+async def test_a_lead_that_cannot_reach_the_neighbour_does_not_hold_up_the_others(idle_rig: Rig) -> None:
+    rig = idle_rig
+    await rig.start("c")
+    await rig.start("b", cluster=rig.cluster_seeing(c=free_port()))
+    await rig.start("b.2")
+    dataset = await rig.publish_noise("c", 1_000_000)
+    await rig.order("b", dataset, "c")
+    await until(lambda: rig.crew("b").get("b.2") and rig.crew("b")["b.2"].state == "leads")
+    await rig.order("b", dataset, "c")
+    await until(lambda: rig.landed("b", dataset))
+
+
+async def test_a_lead_that_has_lost_its_network_but_not_the_store_makes_way(idle_rig: Rig) -> None:
+    rig, nowhere = idle_rig, free_port()
+    cut_off = asyncio.create_task(rig.start("b", cluster=rig.cluster_seeing(leader=nowhere)))
+    await until(lambda: list((rig.folder / "b").glob("crew/lead@1@*")))
+    (token,) = (rig.folder / "b").glob("crew/lead@*")
+    assert token.name.endswith(f":{rig.ports['b']}")
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr("duecast.mover.dialer.Dialer.lead", _no_answer)
+        await rig.start("b.2")
+        assert rig.crew("b")["b.2"].state == "leads"
+    await cut_off
+
+
+async def _no_answer(*_: object) -> None:
+    raise TimeoutError
+
+
+@pytest.mark.parametrize("caller", [("site", "a"), ("controller", "leader"), None])
+async def test_only_the_sites_own_certificate_joins_its_crew(rig: Rig, caller: tuple[tls.Part, str] | None) -> None:
+    context = tls.client_context(rig.cluster.certificates, caller)
+    async with ClientSession() as session:
+        with pytest.raises(WSServerHandshakeError, match="403"):
+            await session.ws_connect(f"wss://127.0.0.1:{rig.ports['b']}/v1/crew?mover=b.9", ssl=context)

@@ -1,0 +1,160 @@
+"""What a mover can still do to the store after the others have given it up."""
+
+import time
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack
+from pathlib import Path
+
+import pytest
+
+from duecast.model.errors import Conflict
+from duecast.mover.crew.seat import Seat
+from duecast.mover.crew.stores import FollowerStore, LeadStore
+from duecast.mover.store.disk import locked, open_store
+from duecast.mover.store.interface import Copy, Overtaken
+from duecast.mover.store.shared import SharedCopy
+from duecast.mover.store.spool import Spool
+from tests.mover.store.media import CHUNK_BYTES, fill
+from tests.mover.trees import awkward_tree, describe
+
+LEASE_S = 0.05
+
+
+class Site:
+    def __init__(self, folder: Path, ending: ExitStack) -> None:
+        self._ending, self.tree = ending, awkward_tree(folder / "root" / "tree", tiny_files=5)
+        source = ending.enter_context(open_store(folder / "source", [self.tree]))
+        self.original = source.publish(str(self.tree), None, CHUNK_BYTES)
+        self.folder = ending.enter_context(locked(folder / "shared", shared=True))
+        Seat(self.folder, "", LEASE_S).found()
+
+    def lead(self) -> tuple[Seat, LeadStore, SharedCopy]:
+        seat = Seat(self.folder, "host:1", LEASE_S)
+        seat.look()
+        time.sleep(2 * LEASE_S)
+        assert seat.take()
+        store = LeadStore(seat.door, (), None)
+        self._ending.callback(store.release)
+        store.recover()
+        return seat, store, store.create(self.original.manifest)
+
+    def follower(self) -> Copy:
+        store = FollowerStore(self.folder, (), None)
+        self._ending.callback(store.release)
+        copy = store.look(self.original.stored.dataset.id, None)
+        assert copy
+        return copy
+
+    def receive(self, copy: Copy, chunk: int) -> None:
+        copy.write(chunk, 0, b"".join(self.original.read(chunk)))
+
+
+@pytest.fixture
+def site(tmp_path: Path) -> Iterator[Site]:
+    with ExitStack() as ending:
+        yield Site(tmp_path, ending)
+
+
+def test_of_two_that_find_the_seat_stale_one_gets_it_and_none_does_while_the_lead_beats(site: Site) -> None:
+    lead, *_ = site.lead()
+    one, two = (Seat(site.folder, address, LEASE_S) for address in ("one:1", "two:1"))
+    one.look()
+    assert not one.take()
+    time.sleep(2 * LEASE_S)
+    assert not lead.holds()
+    assert lead.beat()
+    assert not one.take()
+    one.look()
+    two.look()
+    time.sleep(2 * LEASE_S)
+    assert (one.take(), two.take(), lead.beat(), lead.holds()) == (True, False, False, False)
+
+
+def test_what_a_follower_has_confirmed_outlives_it_and_the_lead(site: Site) -> None:
+    site.lead()
+    follower = site.follower()
+    site.receive(follower, 3)
+    follower.sync()
+    follower.confirm(1 << 3)
+    *_, copy = site.lead()
+    assert copy.stored.held == 1 << 3
+    assert list(copy.read(3)) == list(site.original.read(3))
+    copy.discard(1 << 3)
+    assert site.follower().stored.held == site.lead()[2].stored.held == 0
+
+
+@pytest.mark.parametrize("deed", ["land", "remove", "discard", "save orders"])
+def test_a_lead_that_was_replaced_can_change_nothing(site: Site, deed: str) -> None:
+    _, old_store, old = site.lead()
+    fill(old, site.original)
+    *_, copy = site.lead()
+    assert copy.land(1.0)
+    before = describe(site.folder)
+    deeds: dict[str, Callable[[], object]] = {
+        "land": lambda: old.land(1.0),
+        "remove": lambda: old_store.remove(old),
+        "discard": lambda: old.discard(1),
+        "save orders": lambda: old_store.save_orders(b"stale"),
+    }
+    with pytest.raises(FileNotFoundError):
+        deeds[deed]()
+    assert describe(site.folder) == before
+
+
+def test_bytes_that_are_not_yet_verified_never_reach_the_store(site: Site) -> None:
+    *_, copy = site.lead()
+    late = site.follower()
+    fill(copy, site.original)
+    late.write(0, 0, b"garbage")
+    late.sync()
+    late.confirm(1)
+    assert copy.land(0.0)
+    assert describe(Path(copy.location)) == describe(site.tree)
+
+
+def test_a_write_that_a_freeze_delays_until_after_the_landing_leaves_no_trace(
+    site: Site, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    *_, copy = site.lead()
+    late, copy_out = site.follower(), Spool.copy_out
+
+    def freeze_with_the_file_open(*arguments: object) -> None:
+        monkeypatch.undo()
+        assert fill(copy, site.original).land(1.0)
+        copy_out(*arguments)  # type: ignore[arg-type]
+
+    site.receive(late, 0)
+    monkeypatch.setattr(Spool, "copy_out", freeze_with_the_file_open)
+    late.sync()
+    late.confirm(1)
+    assert describe(Path(copy.location)) == describe(site.tree)
+    copy.discard(1)  # its mark would now claim a chunk in parts that are gone
+    copy.look()
+    assert not copy.stored.held & 1
+
+
+def test_a_mark_that_comes_after_a_removal_claims_nothing_of_a_new_copy(site: Site) -> None:
+    _, store, old = site.lead()
+    late = site.follower()
+    site.receive(late, 0)
+    late.sync()
+    store.remove(old)
+    store.sweep()
+    copy = store.create(site.original.manifest)
+    with pytest.raises(Overtaken):
+        late.confirm(1)
+    copy.look()
+    assert copy.stored.held == 0
+
+
+def test_a_follower_goes_on_serving_through_a_landing_that_it_has_not_heard_of(site: Site) -> None:
+    *_, copy = site.lead()
+    fill(copy, site.original)
+    follower = site.follower()
+    assert copy.land(1.0)
+    assert list(follower.read(0)) == list(site.original.read(0))
+
+
+def test_a_mover_that_believes_itself_alone_is_kept_out(site: Site) -> None:
+    with pytest.raises(Conflict, match="another mover"), open_store(site.folder, []):
+        pass
