@@ -8,7 +8,9 @@ import threading
 import time
 from collections import Counter
 from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
+from pathlib import Path
 from typing import Self
 
 import psutil
@@ -90,6 +92,28 @@ def hit(lab: Lab, name: str, fault: Callable[[str], None], times_s: list[float])
     assert not lab.daemons.running(name) or psutil.Process(lab.daemons.pid(name)).status() == psutil.STATUS_STOPPED
     yield
     eventually(lambda: (mover := crew(lab, site).get(name)) and mover.state != "away", 20, f"{name} coming back")
+
+
+def test_a_publication_outlives_the_lead_that_was_hashing_it(labs: Labs) -> None:
+    lab = labs.start(backbone("a-b"), movers={"a": 3}, controllers=1, members=1)
+    with (path := lab.layout.root("a") / "holes").open("wb") as file:
+        file.truncate(4000 * MB)
+    drafts: set[Path] = set()
+
+    def hashing_has_begun() -> bool:
+        new = set(lab.layout.store("a").glob("scrap/*.draft")) - drafts
+        drafts.update(new)
+        return bool(new)
+
+    with ThreadPoolExecutor() as pool:
+        publishing = pool.submit(lab.client.publish, "a", path)
+        for fault in lab.daemons.freeze, lab.daemons.kill:
+            lead = one_that(lab, "a", "leads")
+            eventually(hashing_has_begun, 20)
+            fault(lead)
+            assert not any(lab.layout.store("a").glob("datasets/*")), "the fault came too late"
+            eventually(lambda: crew(lab, "a") and one_that(lab, "a", "leads") != lead, 20, "a new lead")  # noqa: B023
+        assert publishing.result() == lab.client.publish("a", path)
 
 
 def test_no_promise_is_broken_no_link_overfilled_and_nothing_durable_fetched_again(labs: Labs) -> None:

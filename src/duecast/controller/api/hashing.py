@@ -1,7 +1,8 @@
 """Publishing and verifying: the two operations in which a mover reads a whole dataset."""
 
 import asyncio
-from collections.abc import Awaitable, Callable
+import time
+from collections.abc import AsyncIterator, Awaitable, Callable
 from typing import TypeVar
 
 import msgspec
@@ -67,7 +68,7 @@ async def _ask_site(
     leadership: Leadership, call: Call, site: str, path: str, body: msgspec.Struct | None, answer: type[T]
 ) -> T:
     """Of several movers the lead is asked. If another takes over meanwhile, that one is."""
-    movers, settings = leadership.cluster.movers(site), leadership.cluster.settings
+    movers = leadership.cluster.movers(site)
     if len(movers) == 1:
         return await _ask_mover(leadership, site, path, body, answer)
 
@@ -75,25 +76,33 @@ async def _ask_site(
         return await leadership.decider.ask(call.token.name, lambda core, _: core.speaker(site))
 
     for _ in range(MOST_LEADS):
-        asked, patience_s = await speaker(), 2 * settings.silence_s
-        mover = asked[0] if asked[0] in movers else site  # any other passes the call on
-        asking = asyncio.create_task(leadership.peers.call_mover(mover, path, body, answer))
+        lead, boot = await speaker()
+        # One that this controller's file lacks is reached through the first, which passes the call on.
+        asking = asyncio.create_task(leadership.peers.call_mover(lead if lead in movers else site, path, body, answer))
         try:
-            while await speaker() == asked:
-                if asking.done():
-                    await asyncio.sleep(settings.heartbeat_s)
-                else:
-                    await asyncio.wait((asking,), timeout=settings.heartbeat_s)
-                if asking.done() and (patience_s <= 0 or not isinstance(asking.exception(), MoverFailed)):
-                    return asking.result()
-                if patience_s <= 0:
-                    raise MoverFailed(f"the movers of {site} are silent")
-                patience_s -= settings.heartbeat_s
-                if site in leadership.movers and not asking.done():
-                    patience_s = 2 * settings.silence_s
+            async for _ in _while_there_is_hope(leadership, site, asking):
+                if await speaker() != (lead, boot):
+                    break
+            else:
+                return asking.result()
         finally:
             asking.cancel()
     raise MoverFailed(f"the lead of {site}'s movers keeps changing")
+
+
+async def _while_there_is_hope(leadership: Leadership, site: str, asking: asyncio.Task[T]) -> AsyncIterator[None]:
+    """Yields at each heartbeat until the call has its outcome. If the lead has failed, a successor is waited for."""
+    settings, heard_s = leadership.cluster.settings, time.monotonic()
+    while time.monotonic() - heard_s < 2 * settings.silence_s:
+        if asking.done():
+            await asyncio.sleep(settings.heartbeat_s)
+        elif (await asyncio.wait((asking,), timeout=settings.heartbeat_s))[1] and site in leadership.movers:
+            heard_s = time.monotonic()
+        if asking.done() and not isinstance(asking.exception(), MoverFailed):
+            return
+        yield
+    if not asking.done():
+        raise MoverFailed(f"the movers of {site} went silent")
 
 
 async def _ask_mover(leadership: Leadership, site: str, path: str, body: msgspec.Struct | None, answer: type[T]) -> T:

@@ -57,6 +57,7 @@ def test_one_dataset_is_spread_and_more_is_dealt_as_chunks_arrive() -> None:
 def test_no_more_is_dealt_than_the_store_has_room_for() -> None:
     crew = Crew(room_bytes=3 * CHUNK_BYTES)
     assert (crew.own | crew.others).bit_count() == 3
+    assert Crew(room_bytes=0).lead.intake.short_of_room
 
 
 def test_a_slow_mover_keeps_what_it_is_getting_and_a_stuck_one_loses_it_once_it_has_heard() -> None:
@@ -67,6 +68,15 @@ def test_a_slow_mover_keeps_what_it_is_getting_and_a_stuck_one_loses_it_once_it_
     assert (crew.others & 7 << 50, crew.lead.dealer.returned) == (0, {})
     crew.wait(0.2)
     assert crew.lead.dealer.returned[DATA.id] & 7 << 50 == 7 << 50
+
+
+def test_a_mover_that_crawls_while_another_does_not_loses_its_chunks() -> None:
+    crew = Crew()
+    crew.lead.holds(Stored(DATA, 1))
+    crew.wait(1.5, busy=crew.others)
+    assert crew.others == 7 << 50
+    crew.wait(1.5, busy=crew.others)
+    assert crew.others == 0
 
 
 def test_the_chunks_of_one_that_left_are_dealt_again_only_after_a_look_in_the_store() -> None:

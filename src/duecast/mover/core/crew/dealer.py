@@ -1,7 +1,7 @@
 """Deals a site's chunks to its movers, a few ahead, in the order in which one mover would ask for them.
 
     free --deal--> dealt --held--> gone
-                     |  nothing has come of it for a while
+                     |  nothing has come of it for a while, or others are many times quicker
                      v
                  withdrawn --its mover obeys, and is not writing it; or has left--> returned --collected--> free
 
@@ -23,12 +23,16 @@ from duecast.mover.core.stock import Stock
 from duecast.mover.core.timing import Timing
 from duecast.mover.protocol import MAX_ASKS
 
+STRAGGLING = 4
+"""A mover that takes this many times as long as another loses the chunk, and what it has of it."""
+
 
 @dataclass(slots=True)
 class _Deal:
     member: Hashable
     link: str
     size_bytes: int
+    dealt_s: float
     busy_s: float
     """When it was dealt, or last seen to be under way."""
     withdrawn_in: int | None = None
@@ -42,6 +46,8 @@ class _Link:
     """As the lead last heard. It outlives the lead's connection, which says nothing about the others'."""
     resting_s: dict[Hashable, float] = field(default_factory=dict)
     """Members that got nothing done here, and until when the others get the first try."""
+    last_done: dict[Hashable, tuple[int, float]] = field(default_factory=dict)
+    """The size of each member's last chunk, and how long it took."""
 
 
 class Dealer:
@@ -50,6 +56,7 @@ class Dealer:
         self._links = {name: _Link() for name in inlets}
         self._deals: dict[tuple[str, int], _Deal] = {}
         self._taken: dict[str, Chunks] = {}  # all that is not free
+        self.short_of_room = False
         self.returned: dict[str, Chunks] = {}
         """Take these away, collect what the store has of them, and then call `collected`."""
 
@@ -65,16 +72,18 @@ class Dealer:
         own = {key: deal for key, deal in self._deals.items() if deal.member == member}
         under_way = {key for key in own if busy.get(key[0], 0) >> key[1] & 1}
         working = {own[key].link for key in under_way}
+        straggling = {own[key].link for key in under_way if self._is_straggling(own[key], now_s)}
         for key, deal in own.items():
-            if key in under_way:
-                deal.busy_s = now_s
-            elif deal.withdrawn_in is not None:
-                if report.obeying >= deal.withdrawn_in:
+            deal.busy_s = now_s if key in under_way else deal.busy_s
+            if deal.withdrawn_in is not None:
+                if report.obeying >= deal.withdrawn_in and key not in under_way:
                     self._return(*key)
-            elif now_s - deal.busy_s > self._timing.stall_s:
+            elif deal.link in straggling or now_s - deal.busy_s > self._timing.stall_s:
                 deal.withdrawn_in = next_number
-                if deal.link not in working:
+                if deal.link in straggling or deal.link not in working:
                     self._links[deal.link].resting_s[member] = now_s + 2 * self._timing.stall_s
+        for name in straggling:  # if it is the link that has slowed down, no chunk may be given up again and again
+            self._links[name].last_done.clear()
 
     def leave(self, member: Hashable) -> None:
         for key, deal in list(self._deals.items()):
@@ -82,6 +91,7 @@ class Dealer:
                 self._return(*key)
         for link in self._links.values():
             link.resting_s.pop(member, None)
+            link.last_done.pop(member, None)
 
     def collected(self, dataset: str, chunks: Chunks) -> None:
         self._free(dataset, chunks)
@@ -98,8 +108,10 @@ class Dealer:
         for dataset, chunk in list(self._deals):
             stock = self._stocks.get(dataset)
             if stock is None or not stock.lacks(chunk):
-                del self._deals[dataset, chunk]
+                deal = self._deals.pop((dataset, chunk))
+                self._links[deal.link].last_done[deal.member] = deal.size_bytes, now_s - deal.dealt_s
                 self._free(dataset, 1 << chunk)
+        self.short_of_room = False
         queued_bytes: defaultdict[str, Counter[Hashable]] = defaultdict(Counter)
         for deal in self._deals.values():
             queued_bytes[deal.link][deal.member] += deal.size_bytes
@@ -125,9 +137,12 @@ class Dealer:
         # Twice what a mover keeps asked for, since a chunk counts until it is written. A due booking may go beyond.
         window_bytes = 2 * inlet.bytes_per_s * (inlet.round_trip_s + self._timing.queue_s)
         depth_bytes = min(window_bytes, 2 * MAX_ASKS * dataset.chunk_bytes) + dataset.chunk_bytes
-        if queued_bytes[member] >= depth_bytes + link.picker.is_due * dataset.chunk_bytes or size_bytes > room_bytes:
+        if queued_bytes[member] >= depth_bytes + link.picker.is_due * dataset.chunk_bytes:
             return 0
-        self._deals[picked] = _Deal(member, name, size_bytes, now_s)
+        if size_bytes > room_bytes:
+            self.short_of_room = not self._deals
+            return 0
+        self._deals[picked] = _Deal(member, name, size_bytes, now_s, now_s)
         self._taken[dataset.id] = self._taken.get(dataset.id, 0) | 1 << picked[1]
         queued_bytes[member] += size_bytes
         return size_bytes
@@ -151,6 +166,14 @@ class Dealer:
                 if chunks != link.offered.get(dataset):
                     link.picker.wake(dataset, chunks & ~link.offered[dataset] if dataset in link.offered else ANY)
                     link.offered[dataset] = chunks
+
+    def _is_straggling(self, deal: _Deal, now_s: float) -> bool:
+        return deal.withdrawn_in is None and any(
+            member != deal.member
+            and size_bytes >= deal.size_bytes
+            and now_s - deal.dealt_s > self._timing.stall_s + STRAGGLING * took_s
+            for member, (size_bytes, took_s) in self._links[deal.link].last_done.items()
+        )
 
     def _return(self, dataset: str, chunk: int) -> None:
         del self._deals[dataset, chunk]

@@ -75,6 +75,7 @@ class LeadCore(MemberCore):
         # At first the others are still finding this lead, and may be writing what the last one dealt them.
         if self._started_s + self.timing.lease_s / 4 < now_s < lease_until_s:
             self.dealer.deal(fetchers, self.intake.room_bytes, self.settings.round_at(leader_s), now_s)
+            self.intake.short_of_room |= self.dealer.short_of_room
         callers: dict[Hashable, dict[str, tuple[int, int]]] = {
             member: member.report.callers for member in self._members
         }
