@@ -9,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import asynccontextmanager, suppress
 from typing import TypeVar
 
-from aiohttp import ClientError, ClientSession, WSServerHandshakeError
+from aiohttp import ClientError, ClientSession
 
 from duecast.config import Cluster
 from duecast.mover.core.crew.lead import LeadCore
@@ -160,8 +160,6 @@ class _Crewman:
         async def call(controller: str) -> None:
             try:
                 await cut(await self._dialer.controller(controller))
-            except WSServerHandshakeError:
-                pass  # a standby's answer is an answer
             except (ClientError, OSError):
                 return
             await self._with_seat(self._seat.note_unheard)
