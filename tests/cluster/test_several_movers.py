@@ -149,6 +149,7 @@ def test_no_promise_is_broken_no_link_overfilled_and_nothing_durable_fetched_aga
 
     assert (ended.state, ended.promised) == ("complete", view.promised)
     assert not events(lab, "will_miss")
+    assert not [event for event in lab.client.events() if "lost chunks" in event.detail]
     assert [counters.most_ahead_s(arc) < CATCH_UP_S for arc in ARCS] == [True, True]
     original = digest_tree(lab.layout.root("a") / view.dataset.name)
     for site in "bc":

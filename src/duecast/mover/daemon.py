@@ -62,6 +62,8 @@ async def _run_alone(cluster: Cluster, site: str, record: Record, session: Clien
 class Mover:
     recovery_s = 5.0
     """How long a start waits for everything to be hashed again. What is left by then is hashed in the background."""
+    saving_gap = 0.5
+    """Between two savings of the orders, as a share of `stall_s`."""
 
     def __init__(self, cluster: Cluster, keeper: Keeper, dialer: Dialer) -> None:
         self._cluster, self._keeper, self._core = cluster, keeper, keeper.core
@@ -189,7 +191,7 @@ class Mover:
                 await on(self._keeper.threads.chores, partial(self._keeper.store.save_orders, saved))
             except OSError as error:
                 self._keeper.trouble(f"cannot save the orders: {error.strerror}")
-            await asyncio.sleep(self._core.timing.stall_s / 2)
+            await asyncio.sleep(self.saving_gap * self._core.timing.stall_s)
 
     def _status(self) -> dict[str, object]:
         core = self._core

@@ -125,7 +125,7 @@ class Server:
             del pacers[gone]
         return caller, pacers.setdefault(caller, Pacer())
 
-    def _require_controller(self, request: web.Request) -> None:
+    def require_controller(self, request: web.Request) -> None:
         if _caller(request, "controller") not in self._cluster.controllers:
             raise web.HTTPForbidden(text="only for controllers")
 
@@ -174,7 +174,7 @@ class Server:
         return socket
 
     async def _publish(self, request: web.Request) -> web.Response:
-        self._require_controller(request)
+        self.require_controller(request)
         try:
             publication = msgspec.json.decode(await request.read(), type=Publication)
         except (msgspec.DecodeError, UnicodeDecodeError) as error:
@@ -186,12 +186,12 @@ class Server:
         return _json(await self._keeper.publish(publication.path, publication.name))
 
     async def _verify(self, request: web.Request) -> web.Response:
-        self._require_controller(request)
+        self.require_controller(request)
         damaged_chunks, path = await self._keeper.verify(request.match_info["dataset"])
         return _json({"damaged_chunks": damaged_chunks, "path": path.encode(errors="backslashreplace").decode()})
 
     async def _show_status(self, request: web.Request) -> web.Response:
         peer, own = request.remote or "0.0.0.0", request.get_extra_info("sockname", ("",))[0]
         if peer != own and not ipaddress.ip_address(peer).is_loopback:
-            self._require_controller(request)
+            self.require_controller(request)
         return _json(self._status())

@@ -134,7 +134,11 @@ async def _no_answer(*_: object) -> None:
 
 
 @pytest.mark.parametrize("caller", [("site", "a"), ("controller", "leader"), None])
-async def test_only_the_sites_own_certificate_joins_its_crew(rig: Rig, caller: tuple[tls.Part, str] | None) -> None:
+async def test_only_the_sites_own_certificate_joins_its_crew_and_only_a_controllers_publishes(
+    rig: Rig, caller: tuple[tls.Part, str] | None
+) -> None:
+    status, _ = await rig.call("b.2", "/v1/publish", {"site": "b", "path": "/"}, caller=caller)
+    assert status == (400 if caller == ("controller", "leader") else 403)
     context = tls.client_context(rig.cluster.certificates, caller)
     async with ClientSession() as session:
         with pytest.raises(WSServerHandshakeError, match="403"):

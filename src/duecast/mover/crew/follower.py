@@ -73,6 +73,7 @@ class Follower(Mover):
 
     def _routes(self) -> list[web.RouteDef]:
         async def pass_on(request: web.Request) -> web.Response:
+            self._server.require_controller(request)
             raise web.HTTPTemporaryRedirect(URL(f"https://{self._lead}").with_path(request.path))
 
         return [web.post("/v1/publish", pass_on), web.post("/v1/verify/{dataset}", pass_on)]

@@ -53,6 +53,7 @@ class _Line:
 
 class Lead(Mover):
     recovery_s = 0.0  # the site would be given up for down; what is not yet hashed again is checked as it is served
+    saving_gap = 0.0  # a successor's first report must own the orders under which any chunk has been fetched
 
     def __init__(self, cluster: Cluster, keeper: Keeper, dialer: Dialer, seat: Seat) -> None:
         assert isinstance(keeper.core, LeadCore)
