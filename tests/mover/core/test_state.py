@@ -194,6 +194,15 @@ def test_a_removal_waits_for_the_check_of_a_replica_and_no_longer(asked_for_agai
     assert story.inventory().holdings[DATA.id].landed == asked_for_again
 
 
+def test_only_orders_with_a_new_rate_are_confirmed_urgently() -> None:
+    story, urgent = Story(), []
+    for rate_bps in 10**7, 10**7, 10**6, 10**6:
+        story.order(pull("x", rate_bps=rate_bps))
+        urgent.append(story.core.has_urgent_news)
+        story.inventory()
+    assert urgent == [False, False, True, False]
+
+
 def test_a_landing_and_a_trouble_are_urgent_news_and_a_chunk_is_not() -> None:
     story = Story(Stored(DATA, span(0, 2)))
     assert (story.core.has_news, story.core.has_urgent_news) == (True, False)

@@ -31,6 +31,10 @@ def _check(orders: Orders) -> None:
             raise Invalid("orders", "a link's rate is missing or out of range")
 
 
+def _rates(orders: Orders) -> object:
+    return orders.serves, [pull.rates for pull in orders.pulls]
+
+
 class MoverCore:
     def __init__(self, site: str, boot: str, neighbours: dict[str, int], settings: Settings, now_s: float) -> None:
         """`neighbours` has the rate of each link in the topology."""
@@ -56,7 +60,7 @@ class MoverCore:
         self._removals: set[str] = set()  # one that finds a landing under way waits for its end
         self._changed: set[str] = set()
         self._troubles: dict[str, None] = {}
-        self._reports = 0
+        self._reports, self._new_rates = 0, False
         self._started_s = now_s
 
     def drain(self, now_s: float) -> list[Instruction]:
@@ -90,6 +94,7 @@ class MoverCore:
             return False
         if not self._fresh or orders.term != self.obeying[0]:
             self._offsets_s.clear()
+        self._new_rates |= self.orders is not None and _rates(orders) != _rates(self.orders)
         self.orders, self._fresh = orders, fresh
         self.hear_clock(orders.clock_s, now_s)
         self._promised = {duty.dataset.id: frozenset(dict(duty.promises)) for duty in orders.duties if duty.promises}
@@ -195,8 +200,9 @@ class MoverCore:
 
     @property
     def has_urgent_news(self) -> bool:
-        """Somebody waits for a landing. Chunks that come and go only matter to the next replan."""
-        return bool(self._troubles) or any(self.stocks[each].landed for each in self._changed & self.stocks.keys())
+        """Somebody waits for a landing, or for a new rate to be obeyed. Mere chunks only matter to the next replan."""
+        landed = (self.stocks[each].landed for each in self._changed & self.stocks.keys())
+        return self._new_rates or bool(self._troubles) or any(landed)
 
     def inventory(self, *, full: bool, free_bytes: int, date_s: float, now_s: float) -> Inventory:
         """Each must be sent. After any that may have been lost, send a full one."""
@@ -205,7 +211,7 @@ class MoverCore:
         measured_bps, troubles = self._measurements(now_s), tuple(self._troubles)
         self._changed.clear()
         self._troubles.clear()
-        self._reports += 1
+        self._reports, self._new_rates = self._reports + 1, False
         obeying = self.obeying if self._fresh else (0, 0)
         return Inventory(
             self.site, self._boot, self._reports, full, holdings, free_bytes, date_s, obeying, measured_bps, troubles
