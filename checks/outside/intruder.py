@@ -53,7 +53,7 @@ async def _try_the_daemons(lab: Lab, api: Api, record: Record) -> None:
             with suppress(*NO_ANSWER):
                 async with (
                     asyncio.timeout(2),
-                    api.session.post(f"https://{address}{path}", json=body, ssl=context) as r,
+                    api.session.post(f"https://{address}{path}", json=body, ssl=context, allow_redirects=False) as r,
                 ):
                     got_in = r.status not in (401, 403)
             record.intrusions.append(Intrusion(f"certificate {identity}: {path}", got_in))
