@@ -3,7 +3,7 @@
 from collections import Counter, defaultdict
 from itertools import pairwise
 
-from checks.outside.record import CHUNK_BYTES, RATE_BPS, SILENCE_S, SLOT_S
+from checks.outside.record import CHUNK_BYTES, RATE_BPS, SILENCE_S, SLOT_S, Ask
 from checks.outside.rules.facts import Facts, Findings
 from checks.outside.rules.wires import ACKNOWLEDGEMENTS, declared_bytes, sent
 
@@ -30,9 +30,7 @@ def status_is_true(facts: Facts) -> Findings:
     for ask in facts.record.asks:
         for site in (site for site in ask.body.get("sites", ()) if ask.purpose == "movers" and site["movers"]):
             states = {mover["name"]: mover["state"] for mover in site["movers"]}
-            wrong = [
-                n for n, state in states.items() if _is_away(facts, n, ask.sent_s, ask.answered_s) is (state != "away")
-            ]
+            wrong = [n for n, state in states.items() if _is_away(facts, n, ask) is (state != "away")]
             sound = not wrong and Counter(states.values())["leads"] == 1
             yield None if sound else f"{states} at {facts.when(ask.sent_s)} {_lately(facts, ask.sent_s)}"
 
@@ -104,8 +102,11 @@ def publishing_survives(facts: Facts) -> Findings:
         yield None if sound else f"{ask.question} got {ask.body} {facts.context(ask.sent_s, ask.answered_s)}"
 
 
-def _is_away(facts: Facts, mover: str, since_s: float, until_s: float) -> bool | None:
+def _is_away(facts: Facts, mover: str, status: Ask) -> bool | None:
     """None while news may be on its way: after a fault of the mover, of its lead or of the controllers."""
+    since_s, until_s = status.sent_s, status.answered_s
+    if any(status.body["leader"] in fault.targets for fault in facts.faults(since_s, until_s)):
+        return None
     for fault in facts.faults(since_s - SILENCE_S, until_s):
         if mover in fault.targets:
             if fault.struck_s and fault.struck_s + SILENCE_S < since_s and until_s < fault.mended_s:
