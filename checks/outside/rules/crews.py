@@ -105,7 +105,7 @@ def publishing_survives(facts: Facts) -> Findings:
 def _is_away(facts: Facts, mover: str, status: Ask) -> bool | None:
     """None while news may be on its way: after a fault of the mover, of its lead or of the controllers."""
     since_s, until_s = status.sent_s, status.answered_s
-    if any(status.body["leader"] in fault.targets for fault in facts.faults(since_s, until_s)):
+    if any(status.body["leader"] in fault.targets for fault in facts.faults(since_s - SILENCE_S, until_s)):
         return None
     for fault in facts.faults(since_s - SILENCE_S, until_s):
         if mover in fault.targets:
