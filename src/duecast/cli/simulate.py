@@ -29,6 +29,7 @@ if TYPE_CHECKING:
     help="Run it again with this link added, or at this rate, and compare. May be repeated.",
 )
 @click.option("--reserve", type=float, help="The share of each link that is never promised.")
+@click.option("--elbow-room", type=float, help="How far single bookings may reach into the reserve.")
 @click.option("--rounds", type=int, help="Rounds in a slot.")
 @click.option("--chunk", metavar="SIZE", help="Default: a hundredth of what the slowest link carries in a slot.")
 @click.option("--space", metavar="SIZE", help="What each site may store. Replicas then go when their request is over.")
@@ -64,10 +65,11 @@ def simulate(
 
 
 def _settings(
-    scenario: Scenario, reserve: float | None, rounds: int | None, chunk: str | None, **policy: Any
+    scenario: Scenario, chunk: str | None, congestion_prices: bool, urgent_share: float, **given: float | None
 ) -> Settings:
-    given = {"reserve": reserve, "rounds": rounds, "chunk_bytes": chunk and parse_size_bytes(chunk, "--chunk")}
-    return replace(scenario.settings(), policy=Policy(**policy), **{k: v for k, v in given.items() if v is not None})
+    given["chunk_bytes"] = parse_size_bytes(chunk, "--chunk") if chunk else None
+    policy = Policy(congestion_prices=congestion_prices, urgent_share=urgent_share)
+    return replace(scenario.settings(), policy=policy, **{k: v for k, v in given.items() if v is not None})
 
 
 def _with(scenario: Scenario, a: str, b: str, rate: str) -> Scenario:

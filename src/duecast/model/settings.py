@@ -40,7 +40,7 @@ class Settings(Struct, frozen=True, kw_only=True):
     reserve: float = 0.15
     """The share of that payload which is never promised. It carries work ahead, and repairs after a fault."""
     elbow_room: float = 0.05
-    """How far single bookings may reach into the reserve, if every cut keeps all of it. At most a third of it."""
+    """How far the bookings of a copy that no cut is found to forbid may reach into the reserve. At most a third."""
     horizon_slots: int = 2016
     """Nothing is booked further ahead. A later deadline gets an earlier promise."""
     ahead_slots: int = 12

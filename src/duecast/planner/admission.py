@@ -52,14 +52,19 @@ def admit(
     dry_run: bool = False,
     prover: Prover | None = None,
 ) -> Verdict:
-    """Book a new promise, or leave the timetable exactly as it was. `offered` is a plan that fitted a moment ago.
+    """Book a new promise, or leave the timetable exactly as it was. `offered` is a plan that fitted a moment ago."""
+    verdict = _admit(planner, promise, offered, prover or Prover(planner), dry_run=dry_run)
+    if not dry_run:
+        planner.lender.note(_waste(planner, promise))
+    return verdict
 
-    The cuts are asked first. Bookings may use the elbow room, so only the cuts keep the sum out of the reserve.
-    """
+
+def _admit(planner: Planner, promise: Promise, offered: Plan | None, prover: Prover, *, dry_run: bool) -> Verdict:
+    """The cuts are asked first. Bookings may use elbow room, so only they keep a bottleneck's reserve whole."""
     with planner.draft() as draft:
         if offered and planner.still_fits(promise, offered):
             planner.set_plan(promise, offered)
-        elif proof := (prover or Prover(planner)).prove(promise):
+        elif proof := prover.prove(promise):
             return Verdict(fits=False, proof=proof)
         else:
             planner.set_plan(promise, Plan(NO_BOOKINGS, promise.destinations))
@@ -80,16 +85,28 @@ def _search(planner: Planner, promise: Promise, *, dry_run: bool) -> bool:
     Where a no is rare the long search turns one in four into a yes. Under overload it is one in fifty, it takes most
     of the leader's time, and what it squeezes in costs more than it brings. So its failures are rationed.
     """
-    for limit in Limit.BOOKABLE, Limit.STRETCHED:
-        if planner.book(promise, promise.dataset.whole, planner.router(promise, QUICK, limit)):
-            return True
+    if planner.book(promise, promise.dataset.whole, planner.router(promise, QUICK)):
+        return True
+    limit = _limit_for(planner, promise)
+    if limit > Limit.BOOKABLE and planner.book(promise, promise.dataset.whole, planner.router(promise, QUICK, limit)):
+        return True
     if not (planner.failed_searches.lasts and planner.recent_searches.lasts):
         return False
-    found = book_making_room(planner, promise, promise.dataset.whole, Limit.STRETCHED)
+    found = book_making_room(planner, promise, promise.dataset.whole, limit)
     planner.recent_searches.spend(failed=not found)
     if not (found or dry_run):
         planner.failed_searches.spend(failed=True)
     return found
+
+
+def _waste(planner: Planner, promise: Promise) -> float:
+    holders = planner.backbone.mask(list(planner.holdings[promise.dataset.id]))
+    return planner.lender.waste(holders, planner.backbone.mask(promise.destinations))
+
+
+def _limit_for(planner: Planner, promise: Promise) -> Limit:
+    lent = planner.settings.elbow_room and planner.lender.lends_to(_waste(planner, promise))
+    return Limit.STRETCHED if lent else Limit.BOOKABLE
 
 
 def earliest(planner: Planner, promise: Promise, last_round: int, care: Care, prover: Prover) -> Promise | None:
@@ -116,7 +133,9 @@ def earliest(planner: Planner, promise: Promise, last_round: int, care: Care, pr
 
 def most_destinations(planner: Planner, promise: Promise, care: Care, prover: Prover) -> Promise | None:
     """The promise with a plan for as many of its destinations as can be found. Books nothing."""
-    cuts = narrow_cuts(planner, promise, planner.window(promise.end_round, Limit.STRETCHED), promise.dataset.whole)
+    cuts = narrow_cuts(
+        planner, promise, planner.window(promise.end_round, _limit_for(planner, promise)), promise.dataset.whole
+    )
     cuts += [proof.cut for proof in prover.proofs(promise)]
     destinations = promise.destinations.difference(*(cut.inside for cut in cuts if cut.nearest))
     with planner.at_most(2 * care.work):
@@ -139,7 +158,7 @@ def _planned(planner: Planner, promise: Promise, care: Care, prover: Prover) -> 
     """A copy of the promise with a plan. Or None, and the destinations that were in the way."""
     if proof := prover.prove(promise):
         return None, proof.cut.inside & promise.destinations
-    promise.plan, router = NO_PLAN, planner.router(promise, care.effort, Limit.STRETCHED, delay=care.delay)
+    promise.plan, router = NO_PLAN, planner.router(promise, care.effort, _limit_for(planner, promise), delay=care.delay)
     with planner.draft():
         planner.set_plan(promise, Plan(NO_BOOKINGS, promise.destinations))
         return replace(promise) if planner.book(promise, promise.dataset.whole, router) else None, router.stranded
@@ -148,8 +167,9 @@ def _planned(planner: Planner, promise: Promise, care: Care, prover: Prover) -> 
 def _cut_bound(planner: Planner, promise: Promise, last_round: int) -> int:
     """No plan can end before the narrowest cuts have had room for the whole dataset."""
     timetable, end_round = planner.timetable, max(promise.end_round, planner.first_round + 1)
+    limit = _limit_for(planner, promise)
     for _ in range(MOST_TRIES):
-        window = planner.window(end_round, Limit.STRETCHED)
+        window = planner.window(end_round, limit)
         cuts = narrow_cuts(planner, promise, window, promise.dataset.whole)
         if not cuts:
             break

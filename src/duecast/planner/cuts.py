@@ -20,8 +20,8 @@ from duecast.planner.planner import Planner
 from duecast.planner.plans import Holdings, Promise
 from duecast.planner.timetable import Window, free_bytes, spare_bytes
 
-MOST_CUTS = 8
-"""Tried for a proof."""
+MOST_CUTS, LAYERS = 6, 3
+"""Tried for a proof. The narrowest cut can hide others, so it is then widened, and the search repeated."""
 OUT_OF_REACH_ROUNDS = 8
 """Room in the very next rounds is little use to chunks that are hops away, so it must not hide a full cut."""
 
@@ -112,8 +112,12 @@ class Prover:
         window = planner.window(newcomer.end_round)
         reach = min(window.first + OUT_OF_REACH_ROUNDS, (window.first + window.end) // 2)
         spare = spare_bytes(window, reach, planner.timetable.stretched_until)
-        cuts = _cuts(planner, newcomer, spare, newcomer.dataset.whole)
-        return filter(None, (self._prove(newcomer, cut) for cut in cuts[:MOST_CUTS]))
+        for _ in range(LAYERS):
+            cuts = _cuts(planner, newcomer, spare, newcomer.dataset.whole)[:MOST_CUTS]
+            yield from filter(None, (self._prove(newcomer, cut) for cut in cuts))
+            if not cuts:
+                return
+            spare[cuts[0].links] += -(-cuts[0].needed_bytes // max(1, len(cuts[0].links)))
 
     def _prove(self, newcomer: Promise, cut: Cut) -> CutProof | None:
         timetable, first = self._planner.timetable, self._planner.first_round

@@ -12,7 +12,7 @@ from duecast.planner.repair import still_promised
 from duecast.planner.routing import EARLY, QUICK
 from duecast.planner.timetable import free_bytes
 
-MOVES = 40
+MOVES = 20
 """Promises that are looked at again in each slot, if every link is full. With room to spare, moving gains nothing."""
 CANDIDATES = 1000
 MOST_WORK = 200_000

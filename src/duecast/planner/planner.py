@@ -19,6 +19,7 @@ from duecast.model.topology import Topology
 from duecast.planner.backbone import Backbone
 from duecast.planner.checker import capacity_problem, delivery_problem
 from duecast.planner.kernel import Bools, Floats, Ints
+from duecast.planner.lending import Lender
 from duecast.planner.plans import NO_PLAN, Plan, Promise, in_order
 from duecast.planner.prices import Prices
 from duecast.planner.rations import Allowance, Ration
@@ -52,6 +53,7 @@ class Planner:
         self.spread_bytes: Ints = np.zeros_like(self.space_bytes)
         """Set aside at each site for the work ahead that it only passes on."""
         self.prices = Prices(self.timetable.links)
+        self.lender = Lender(self.backbone.graph, self.prices)
         self.changed: dict[Promise, None] = {}
         """Promises whose plan has changed, in order, until the caller has saved them."""
         self.failed_searches = Ration(most=20, comes_back_s=4 * settings.slot_s)

@@ -37,7 +37,7 @@ QUICK = Effort(attempts=1, trees=16, bite=3, stripes=12)
 ROUGH = Effort(attempts=1, trees=40, bite=1.5, stripes=4, polish=False)
 THOROUGH = Effort(attempts=4, trees=100, bite=2, stripes=6)
 
-EARLY = 2.0
+EARLY = 3.0
 """A link costs this much more for each whole window that a stripe would sit early on it, in urgent copies' way."""
 CLOSE = 0.6
 """The share of the chunks that a second attempt must have placed to be worth another."""

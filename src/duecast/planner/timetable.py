@@ -26,7 +26,7 @@ class Limit(IntEnum):
     BOOKABLE = 0
     """All but the reserve."""
     STRETCHED = 1
-    """And the elbow room, for a request that fits by every cut but not into the gaps that others have left."""
+    """And the elbow room, for a request that no cut forbids, but that does not fit the gaps which others left."""
     CAPACITY = 2
     """Only for repairs."""
 

@@ -208,3 +208,13 @@ def test_a_burst_of_refusals_gets_only_a_few_long_searches(monkeypatch: pytest.M
             assert stage.ask("a", "d", 700, 120).state == "refused"
         stage.wait(3)
     assert searches == [START_S] * 3 + [START_S + 3]
+
+
+def test_the_narrowest_cut_does_not_hide_another_that_the_request_would_overfill() -> None:
+    stage = Stage("a-b b-c", reserve=0.15)
+    for asked in ("a", "c b", 20, 120), ("b", "c a", 200, 300), ("a", "b c", 900, 200), ("a", "c b", 200, 300):
+        stage.promise(*asked)
+    stage.promise("b", "a c", 200, 60)
+    refusal = stage.ask("a", "c", 500, 120).refusal
+    assert refusal
+    assert (refusal.kind, refusal.bottleneck) == ("does_not_fit", (("b", "c"),))
