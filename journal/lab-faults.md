@@ -36,7 +36,8 @@ In the lab's own bookkeeping:
   now adds what it had received. One link remained: a mover whose date was changed starts from zero a second time.
 - A replica that landed 70 ms after the replay had cancelled its request was never hashed, so the audit had no proof of it.
 
-In the audit, which was made more lenient in two narrow ways, each with tests of where the leniency ends:
+In the audit, which was made more lenient in two ways. **Both have since been undone,** and the runs repeated
+([strict-judges.md](strict-judges.md)):
 
 - The kernel receives for a frozen mover, so a chunk can be verified after its sender has crashed. The referee knows
   nothing of freezes and still counts those: 1 to 3 chunks in each run on `rehearsal`.
@@ -47,7 +48,7 @@ In the audit, which was made more lenient in two narrow ways, each with tests of
 resending into the cut, and counts that. It now demands less than a chunk on the counter, and that none arrives.
 
 **Weak.** On `tight` a warning is more often a false alarm than not. Faults there last 4 to 20 s, so most warnings are
-overtaken by a recovery that the controller could not foresee.
+overtaken by a recovery that the controller could not foresee. That has [since been cut](strict-judges.md#fewer-false-alarms) to a quarter.
 
 **A second test was wrong.** `test_damaged_promises_come_first_and_untouched_ones_are_kept` once saw its newcomer
 accepted. It worked out the newcomer's time before publishing it, so on a busy machine the deadline slid by seconds. On

@@ -118,7 +118,7 @@ The replays at 6a138c1 were clean too: `rehearsal` ([lab-rehearsal.md](lab-rehea
 
 - It let our own removal of a replica excuse a wrong hash, which hid finding 1 from the rule meant for it. Tightened.
 - It wanted a declared failure obeyed within a second, though we had cut off the leader in that instant. The promise
-  assumes a controller, so that one case now gets half a slot.
+  assumes a controller, so that one case got half a slot. That has been undone: the answer now waits for a mover.
 - It began to count a second after a planned change, and so saw a probe but not the saving that paid for it. It now
   counts from the change itself, which found finding 5 in two more runs.
 
@@ -150,7 +150,8 @@ The three marked **No**, and the mover that was never told, have since been made
 | 7ceba3e, trouble comes first in the console | Yes, and it adds `at_risk`. A dead site that becomes `will_miss` is no longer shown there. |
 | A mover speaks only for its own site | Sound as it stands. No earlier form is in the history. |
 
-A second review, of the judges and of the later changes:
+A second review, of the judges and of the later changes. The five that it found looser or wider have since been
+[made strict again](strict-judges.md).
 
 | Change | As strict? |
 |---|---|

@@ -45,7 +45,7 @@ At 6a138c1 it was 108 of 61,149, by the same seven faults, again with 3 false al
 The long notices are sources that lost the only copy. The price of few false alarms is the short notice for the others,
 though they were `at_risk` from the moment the site fell silent. A link is treated the other way, as staying low, because
 an operator who declares a loss expects to hear at once what it costs. Where losses last only a slot or two that gives
-many false alarms ([lab-faults.md](lab-faults.md)).
+many false alarms ([lab-faults.md](lab-faults.md)), so a fresh silence is now [only a risk at first](strict-judges.md#fewer-false-alarms).
 
 ## Giving up
 

@@ -1,0 +1,84 @@
+# Making five judges strict again
+
+Five checks had been loosened after fault runs failed them ([outside-check.md](outside-check.md) has the review). All five
+excuses are now deleted (4b0a44f), each with a planted violation, and the system was changed instead. On runs of the old
+system, the strict audit rejected 9 of 93 proofs on `tight`, and 2 chunks on `rehearsal`.
+
+## The five
+
+**1 and 2. Proofs that leaned on a silent site or a measured link.** Either the audit could believe the controller's
+`site_down` and `capacity_measured` events, after matching each with a fault, or the controller could stop giving such
+proofs. The first needs a second judge, of whether a measurement was fair, with tolerances of its own. We took the second,
+which also makes "proved" mean more: a fault may end in the next second. The audit now knows no fault but a declared rate,
+not even a crash. The price, on `tight` with seed 1: 93 proofs became 67, of about 195 refusals. The others still name the bottleneck.
+
+**3. Chunks that reached a frozen mover after their sender had crashed.** True times cannot be had: a socket does not say when
+its bytes came. So a mover that finds it has stood still for half of `silence_s` cancels the asks that it slept through,
+and resumes them from the bytes it had. Our first idea, to drop only the socket's backlog, would have missed the chunks
+that the freeze catches between the wire and the disk. Those are fetched again, whole.
+
+**4. Schedule lines for the wrong slot.** All of them (43 of 17,996 on `tight`, 146 of 99,025 on `rehearsal`) came within
+0.5 s of a restart with a changed date. Saved orders kept the leader's clock as an offset from the *date*. So the filter hid
+a real fault: until it heard a controller, such a mover also applied planned rates and raised last calls minutes off.
+The offset is now from the machine's uptime. No such line has appeared since. After a reboot only the date is left.
+
+**5. Half a slot of grace for a lower rate.** It is one second again, whatever else has failed. A leader could save a cut, answer,
+and lose its movers before the orders left. It now answers once an end of the link has confirmed them.
+
+## What the strict runs then found
+
+| Run | Finding | Fix |
+|---|---|---|
+| storm 21 | **Two silent misses.** The machine's disk held the ledger's commits up for 0.5 to 1.8 s, and the last call is 1.25 s before the promise. A read that was decided before the last call, and released after it, showed no miss either. | Such a read is made again. While commits are slow, the last call comes sooner for a site that lacks chunks. |
+| storm 22 | An answer took 9.7 s: a failover, 2.5 s of waiting for a frozen site, and only then the 4 s that a repair may take. | The wait counts towards those 4 s. |
+| unheard 22 | A detour's orders crossed a link that was declared 0: 0.13 MB. | A detour keeps off such links, and leaves one that closes. |
+| unheard 22 | A leaf and its only neighbour were cut off from the controllers together. The leaf was called down: four false alarms. | A detour goes on along the neighbour's own. |
+| crews 1 | A leader that was deaf for 2.3 s called every site down. | One that hears nobody doubts itself for a while. |
+| by reading | A proof could claim chunks that a restarted or quiet site held already. | No proof then. |
+| `tight` 2 | The replay itself died: a user deleted a file on a disk that was being emptied. | The disk goes in one rename. |
+
+**One finding is open** (blackout 21). The quorum was lost while a yes was being committed. The write survived, but the leader could
+not know that, so it released neither the answer nor the orders. Nobody led for 16 s, of the 18 that the request had. One destination was
+6 s late with no capacity lost, and blamed on a link; another was warned for nothing; and the retry got its yes after the promised finish. A
+successor cannot turn it into a no, since the ledger looks the same when the yes did get out. Ordering before the commit would move bytes
+without a yes. What should work is two commits, with the orders between them and the answer after, at twice the wait. It is not built,
+[promises.md](../docs/promises.md) states the gap, and the check still fails a run that hits it.
+
+**Twice the evidence was wrong,** both times on `rehearsal` with seed 2:
+
+- A receiver was killed, and 50 ms later its link was lowered. Only receivers write schedule lines, so its last one stood: 2.96
+  TB for 2.82. The history now writes that line again, less exactly what the cut removed (`lab/replay/unwritten.py`). The first version did so
+  also for a receiver that was back in time to say it itself; a review found that wider than its reason, and it was narrowed.
+- A crash was dated when the lab *asked* for it. At a load average of 100, the dead mover went on recording chunks for 0.5 s. It
+  is now dated at the signal.
+
+The review also found two older holes in the audit, now closed. The allowance for unreported chunks went to each claim of a proof,
+and a later schedule line hid an earlier one that the link could never have carried.
+
+## The runs
+
+RUNS
+
+## Fewer false alarms
+
+On `tight` most warnings were wrong. Listing them showed two kinds. A link that measured dead was taken to stay dead, though the
+promise was often six slots away. And a site that was down was given up as soon as a return *in a slot* would be too late.
+
+Making the planner more hopeful would hold on to capacity that other promises need. So it gives up as before, and only the
+word changes: for two slots after a silence it is `at_risk`, and never later than a slot before a copy at full speed
+would be too late (`controller/core/doubt.py`). Declared losses and lost copies are told at once.
+
+| Seed 1, one run each | Misses | False alarms | Least notice | Median notice |
+|---|---|---|---|---|
+| `tight`, before | 48 | 65 | 250 s | 626 s |
+| `tight`, after (d02c01e) | 55 | **15** | 248 s | 380 s |
+| `stormy`, simulated, before and after | 108 | 3 | 227 s | unchanged |
+
+The price is the median notice of `will_miss`; `at_risk` comes when `will_miss` did. Two slots is also the longest that `tight`'s
+faults last, which flatters the figure. The misses vary from 45 to 55 between runs, and no plan was changed.
+
+## A newcomer during a long repair
+
+After 4 s of repair a newcomer got a no, whatever it asked. It may now book the rounds after the last damaged promise is due,
+which the repair cannot use; and any round, if the faults have damaged nothing. One that needs earlier rounds still gets
+the no. The first claim is not quite whole: a repair that would have moved an undamaged promise into those later rounds may find them taken.
