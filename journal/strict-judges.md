@@ -15,7 +15,7 @@ not even a crash. The price, on `tight` with seed 1: 93 proofs became 67, of abo
 **3. Chunks that reached a frozen mover after their sender had crashed.** True times cannot be had: a socket does not say when
 its bytes came. So a mover that finds it has stood still for half of `silence_s` cancels the asks that it slept through,
 and resumes them from the bytes it had. Our first idea, to drop only the socket's backlog, would have missed the chunks
-that the freeze catches between the wire and the disk. Those are fetched again, whole.
+that the freeze catches between the wire and the hash. Those are fetched again, whole.
 
 **4. Schedule lines for the wrong slot.** All of them (43 of 17,996 on `tight`, 146 of 99,025 on `rehearsal`) came within
 0.5 s of a restart with a changed date. Saved orders kept the leader's clock as an offset from the *date*. So the filter hid
@@ -35,6 +35,7 @@ and lose its movers before the orders left. It now answers once an end of the li
 | unheard 22 | A leaf and its only neighbour were cut off from the controllers together. The leaf was called down: four false alarms. | A detour goes on along the neighbour's own. |
 | crews 1 | A leader that was deaf for 2.3 s called every site down. | One that hears nobody doubts itself for a while. |
 | by reading | A proof could claim chunks that a restarted or quiet site held already. | No proof then. |
+| `rehearsal` 2 | A chunk waited about 0.6 s for a busy disk, and so was dated 0.52 s after its sender's crash, where 0.5 s is allowed. | The mover dates a chunk when its hash matches, not after the `fsync`. It can still wait for the batch before. |
 | `tight` 2 | The replay itself died: a user deleted a file on a disk that was being emptied. | The disk goes in one rename. |
 
 **One finding is open** (blackout 21). The quorum was lost while a yes was being committed. The write survived, but the leader could

@@ -269,23 +269,25 @@ async def test_a_hostile_sender_gets_nothing_stored_and_delays_nothing_for_long(
         await runner.cleanup()
 
 
-async def test_a_chunk_that_a_freeze_catches_on_its_way_to_the_disk_is_not_dated_after_it(
-    rig: Rig, monkeypatch: pytest.MonkeyPatch
+@pytest.mark.parametrize(("step", "fetched_again"), [("write", True), ("sync", False)])
+async def test_a_chunk_that_a_freeze_catches_on_its_way_to_the_disk_is_not_dated_across_it(
+    rig: Rig, monkeypatch: pytest.MonkeyPatch, step: str, fetched_again: bool
 ) -> None:
-    dataset, sync, loop = await rig.publish_noise("a", CHUNK_BYTES // 2), Parts.sync, asyncio.get_running_loop()
-    freezes_s = [0.6 * rig.cluster.settings.silence_s]
+    dataset, work = await rig.publish_noise("a", CHUNK_BYTES // 2), getattr(Parts, step)
+    loop, frozen_s, freeze_s = asyncio.get_running_loop(), list[float](), 0.6 * rig.cluster.settings.silence_s
 
-    def frozen(parts: Parts) -> None:
-        if freezes_s:
-            loop.call_soon_threadsafe(time.sleep, freezes_s[0])
-            time.sleep(freezes_s.pop())
-        sync(parts)
+    def frozen(*arguments: object) -> None:
+        if not frozen_s:
+            frozen_s.append(time.time())
+            loop.call_soon_threadsafe(time.sleep, freeze_s)
+            time.sleep(freeze_s)
+        work(*arguments)
 
-    monkeypatch.setattr(Parts, "sync", frozen)
-    began_s = time.time()
+    monkeypatch.setattr(Parts, step, frozen)
     await rig.order("b", dataset, "a")
     await lands_intact(rig, "b", dataset)
-    assert rig.recorded("b", "transfer")[0]["start"] > began_s + rig.cluster.settings.silence_s / 2
+    (line,) = rig.recorded("b", "transfer")
+    assert line["start"] > frozen_s[0] + freeze_s if fetched_again else line["t"] <= frozen_s[0]
     assert "cannot write" not in rig.troubles("b")
 
 

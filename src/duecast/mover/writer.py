@@ -29,6 +29,8 @@ class Arrival:
     written_bytes: int = 0
     hasher: blake3 = field(default_factory=blake3)
     manifest: bytearray = field(default_factory=bytearray)
+    verified_s: float = 0.0
+    """The date at which its hash matched. A slow disk may make it durable much later."""
     corrupt: bool = False
     error: OSError | None = None
 
@@ -47,11 +49,14 @@ def write_batch(loads: list[Load], store: Store, record: Record, site: str, puls
             if arrival.copy is None:
                 _take_manifest(arrival, pieces, last, store)
             elif not arrival.error and _take_chunk(arrival, arrival.copy, pieces, last):
+                arrival.verified_s = time.time()
+                if pulse.paused_since(arrival.claim.asked_s, time.monotonic()):
+                    raise Overtaken("the mover was paused, and would date the chunk long after it crossed")
                 verified[arrival.copy].append(arrival)
         except OSError as error:
             arrival.error = error
     for copy, arrivals in verified.items():
-        _commit(copy, arrivals, record, site, pulse)
+        _commit(copy, arrivals, record, site)
 
 
 def _take_manifest(arrival: Arrival, pieces: list[memoryview], last: bool, store: Store) -> None:
@@ -75,19 +80,16 @@ def _take_chunk(arrival: Arrival, copy: Copy, pieces: list[memoryview], last: bo
     return last and not arrival.corrupt
 
 
-def _commit(copy: Copy, arrivals: list[Arrival], record: Record, site: str, pulse: Pulse) -> None:
+def _commit(copy: Copy, arrivals: list[Arrival], record: Record, site: str) -> None:
     dataset, recorded = copy.stored.dataset.id, 0
     try:
         copy.sync()
         # Recorded before they are confirmed: a chunk that a crash leaves held must have its line.
         for arrival in arrivals:
-            claim, date_s = arrival.claim, time.time()
-            if pulse.paused_since(claim.asked_s, time.monotonic()):
-                arrival.error = Overtaken("the mover was paused, and would date the chunk long after it crossed")
-                continue
+            claim = arrival.claim
             ago_s = time.monotonic() - claim.asked_s  # first, or a pause here would date the ask before it was made
             start = time.time() - ago_s
-            link = {"t": date_s, "start": start, "dataset": dataset, "from": claim.neighbour, "to": site}
+            link = {"t": arrival.verified_s, "start": start, "dataset": dataset, "from": claim.neighbour, "to": site}
             sizes = {"chunk": claim.chunk, "bytes": claim.size_bytes, "resumed_bytes": claim.resumed_bytes}
             record.write("transfer", link | sizes)
             recorded |= 1 << claim.chunk
