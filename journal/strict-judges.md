@@ -34,6 +34,7 @@ and lose its movers before the orders left. It now answers once an end of the li
 | unheard 22 | A detour's orders crossed a link that was declared 0: 0.13 MB. | A detour keeps off such links, and leaves one that closes. |
 | unheard 22 | A leaf and its only neighbour were cut off from the controllers together. The leaf was called down: four false alarms. | A detour goes on along the neighbour's own. |
 | crews 1 | A leader that was deaf for 2.3 s called every site down. | One that hears nobody doubts itself for a while. |
+| `tight` 1 | A mover that had just restarted owned to no orders, so its chunks counted as lost for a moment, and were repaired around. | It reports the saved orders that it obeys. |
 | by reading | A proof could claim chunks that a restarted or quiet site held already. | No proof then. |
 | `rehearsal` 2 | A chunk waited about 0.6 s for a busy disk, and so was dated 0.52 s after its sender's crash, where 0.5 s is allowed. | The mover dates a chunk when its hash matches, not after the `fsync`. It can still wait for the batch before. |
 | `tight` 2 | The replay itself died: a user deleted a file on a disk that was being emptied. | The disk goes in one rename. |
@@ -58,7 +59,7 @@ and a later schedule line hid an earlier one that the link could never have carr
 
 ## The runs
 
-RUNS
+They are being repeated.
 
 ## Fewer false alarms
 

@@ -22,14 +22,14 @@ def test_orders_of_an_older_term_or_version_are_ignored() -> None:
     assert story.inventory().obeying == (2, current.version)
 
 
-def test_saved_orders_keep_the_fence_but_delete_nothing_and_confirm_nothing() -> None:
+def test_saved_orders_keep_the_fence_and_are_reported_but_delete_nothing() -> None:
     story = Story(Stored(DATA, span(0, 5)))
     saved = story.orders(duty=False, term=2)
     story.core.adopt(saved, 0.0, fresh=False)
     assert not story.core.adopt(story.orders(duty=False, term=1), 0.0)
     story.wait(30)
     assert not story.take(Free)
-    assert story.inventory().obeying == (0, 0)
+    assert story.inventory().obeying == (2, saved.version)
 
     assert story.core.adopt(saved, story.now_s)
     assert story.take(Free) == [Free(DATA.id)]

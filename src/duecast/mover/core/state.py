@@ -212,7 +212,7 @@ class MoverCore:
         self._changed.clear()
         self._troubles.clear()
         self._reports, self._new_rates = self._reports + 1, False
-        obeying = self.obeying if self._fresh else (0, 0)
+        obeying = self.obeying  # saved ones too, or all its chunks would count as lost for a moment after a restart
         return Inventory(
             self.site, self._boot, self._reports, full, holdings, free_bytes, date_s, obeying, measured_bps, troubles
         )

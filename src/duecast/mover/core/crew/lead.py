@@ -100,9 +100,8 @@ class LeadCore(MemberCore):
         super().holds(stored)
 
     def inventory(self, *, full: bool, free_bytes: int, date_s: float, now_s: float) -> Inventory:
-        """The site has gone on under the saved orders. To own none would make its chunks count as lost for a moment."""
         inventory = super().inventory(full=full, free_bytes=free_bytes, date_s=date_s, now_s=now_s)
-        return replace(inventory, obeying=self.obeying, movers=self.roll_call())
+        return replace(inventory, movers=self.roll_call())
 
     def should_make_way(self, now_s: float) -> bool:
         """Chunks are dealt by what the lead hears of its neighbours, so one that reaches more of them should lead."""
