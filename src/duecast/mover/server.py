@@ -13,7 +13,7 @@ from aiohttp.typedefs import Handler
 
 from duecast.config import MAX_MOVERS, Cluster, split_address
 from duecast.model.api import Publication
-from duecast.model.errors import Conflict, Invalid, NotFound
+from duecast.model.errors import Conflict, Invalid, NotFound, Unavailable
 from duecast.mover import link
 from duecast.mover.control import Control
 from duecast.mover.core.pacer import Pacer
@@ -51,6 +51,8 @@ async def _errors(request: web.Request, handler: Handler) -> web.StreamResponse:
         return _problem(404, str(error))
     except Conflict as error:
         return _problem(409, str(error))
+    except Unavailable as error:
+        return _problem(503, str(error))
     except OSError as error:
         return _problem(409, f"the site's store failed: {error.strerror or error}")
 

@@ -143,3 +143,11 @@ async def test_only_the_sites_own_certificate_joins_its_crew_and_only_a_controll
     async with ClientSession() as session:
         with pytest.raises(WSServerHandshakeError, match="403"):
             await session.ws_connect(f"wss://127.0.0.1:{rig.ports['b']}/v1/crew?mover=b.9", ssl=context)
+
+
+async def test_a_lead_that_has_been_replaced_and_does_not_know_it_yet_gives_no_final_answer(rig: Rig) -> None:
+    dataset = await rig.publish_noise("b", 1_000_000)
+    (door,) = (rig.folder / "b" / "crew").glob("door@*")
+    door.rename(door.with_name("door@99"))
+    assert (await rig.call("b", "/v1/publish", {"site": "b", "path": str(rig.data)}))[0] == 503
+    assert (await rig.call("b", f"/v1/verify/{dataset.id}"))[0] == 503

@@ -15,7 +15,8 @@ from duecast.config import Cluster
 from duecast.mover.core.crew.lead import LeadCore
 from duecast.mover.core.crew.member import FollowerCore, MemberCore
 from duecast.mover.core.timing import Timing
-from duecast.mover.crew.follower import Follower, FollowerKeeper, LostLead
+from duecast.mover.crew.follower import Follower, LostLead
+from duecast.mover.crew.keepers import FollowerKeeper, LeadKeeper
 from duecast.mover.crew.lead import Lead
 from duecast.mover.crew.seat import Seat
 from duecast.mover.crew.stores import FollowerStore, LeadStore, SharedStore
@@ -104,7 +105,7 @@ class _Crewman:
     async def _work_as_lead(self) -> None:
         buckets = buckets_of(self._cluster, self._site, self._seat.holds)
         store = LeadStore(self._seat.door, roots_of(self._cluster, self._site), buckets)
-        async with self._keeper(Keeper, self._core(LeadCore), store, self._record) as keeper:
+        async with self._keeper(LeadKeeper, self._core(LeadCore), store, self._record) as keeper:
             self._lead = Lead(self._cluster, keeper, self._dialer, self._seat)
             await self._lead.run()
 

@@ -1,7 +1,6 @@
 """A mover that follows its crew's lead. It lives as long as one connection to that lead."""
 
 import asyncio
-import logging
 import time
 from contextlib import suppress
 from functools import partial
@@ -10,36 +9,21 @@ from aiohttp import ClientError, ClientWebSocketResponse, WSMsgType, web
 from yarl import URL
 
 from duecast.config import Cluster
-from duecast.model.chunks import Chunks, runs
+from duecast.model.chunks import runs
 from duecast.model.errors import Conflict, Invalid
 from duecast.mover import protocol
 from duecast.mover.core.crew.member import FollowerCore
 from duecast.mover.core.crew.messages import TO_FOLLOWER, Changed, Grant, Hash, Hashed, Relayed, Suspect, ToLead
+from duecast.mover.crew.keepers import FollowerKeeper
 from duecast.mover.crew.stores import FollowerStore
 from duecast.mover.daemon import Mover
 from duecast.mover.dialer import Dialer, first_to_end
-from duecast.mover.keeper import Keeper, on
-from duecast.mover.store.interface import Copy, Damaged
-
-log = logging.getLogger(__name__)
+from duecast.mover.keeper import on
+from duecast.mover.store.interface import Damaged
 
 
 class LostLead(Exception):
     pass
-
-
-class FollowerKeeper(Keeper):
-    """Damage is for the lead to confirm and to report."""
-
-    suspects: dict[str, Chunks]
-
-    async def discard(self, copy: Copy, chunks: Chunks) -> None:
-        dataset = copy.stored.dataset
-        self.suspects[dataset.id] = self.suspects.get(dataset.id, 0) | chunks
-        self.trouble(f"cannot read {dataset.folder} as it should be")
-
-    def _note_loss(self, copy: Copy, lost: Chunks) -> None:
-        pass
 
 
 class Follower(Mover):

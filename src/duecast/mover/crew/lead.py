@@ -19,11 +19,12 @@ from duecast.mover import protocol
 from duecast.mover.core.crew.lead import LeadCore, Member
 from duecast.mover.core.crew.messages import TO_LEAD, Changed, Grant, Hash, Hashed, Relayed, Report, Suspect, ToLead
 from duecast.mover.crew.hashing import CrewHasher
+from duecast.mover.crew.keepers import LeadKeeper
 from duecast.mover.crew.seat import Seat
 from duecast.mover.crew.stores import LeadStore
 from duecast.mover.daemon import Mover
 from duecast.mover.dialer import MAX_ORDERS_BYTES, Dialer, cut, first_to_end
-from duecast.mover.keeper import Keeper, on
+from duecast.mover.keeper import on
 from duecast.mover.sender import caller_of
 from duecast.mover.store.shared import SharedCopy
 from duecast.net import tls
@@ -55,7 +56,7 @@ class Lead(Mover):
     recovery_s = 0.0  # the site would be given up for down; what is not yet hashed again is checked as it is served
     saving_gap = 0.0  # a successor's first report must own the orders under which any chunk has been fetched
 
-    def __init__(self, cluster: Cluster, keeper: Keeper, dialer: Dialer, seat: Seat) -> None:
+    def __init__(self, cluster: Cluster, keeper: LeadKeeper, dialer: Dialer, seat: Seat) -> None:
         assert isinstance(keeper.core, LeadCore)
         assert isinstance(keeper.store, LeadStore)
         self._crew, self._seat, self._stirred = keeper.core, seat, asyncio.Event()
@@ -66,7 +67,7 @@ class Lead(Mover):
         self._to_collect: set[str] = set()
         self._collect_soon = asyncio.Event()
         self._heard_s = time.monotonic()  # when it last had a controller
-        self._control.may_speak = seat.holds
+        self._control.may_speak, keeper.door = seat.holds, seat.door
         keeper.listeners.append(self._tell_change)
 
     def should_make_way(self, *, asked: bool) -> bool:

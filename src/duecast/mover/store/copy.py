@@ -57,7 +57,7 @@ class DiskCopy:
         self._home.load()
         in_parts, in_tree = self._read_held()
         self._held = in_parts, in_tree if self._home.tree else 0
-        sync_path(self.folder / "held")  # the last run may have been killed between writing it and syncing it
+        self._sync_held()
         if self.stored.landed:
             self._drop_parts()
 
@@ -303,6 +303,10 @@ class DiskCopy:
         with opened(self.folder / "held", os.O_WRONLY) as file:
             write_all(file, data, 0)
             os.fdatasync(file)
+
+    def _sync_held(self) -> None:
+        """The last run may have been killed between writing it and syncing it."""
+        sync_path(self.folder / "held")
 
     def _read_held(self) -> tuple[Chunks, Chunks]:
         saved, half, whole = (self.folder / "held").read_bytes(), self._set_bytes, self.dataset.whole

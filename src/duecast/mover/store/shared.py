@@ -165,6 +165,9 @@ class LeadCopy(SharedCopy):
             super()._delete_parts()
             self._arrived.mkdir()
 
+    def _sync_held(self) -> None:
+        """It was synced before it got its name. A sync for each dataset would delay a change of lead."""
+
     def _write_held(self, data: bytes) -> None:
         """Not in place, where an earlier lead may still have it open."""
         replace_file(self.folder / "held", data)
