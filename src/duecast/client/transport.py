@@ -25,6 +25,8 @@ RETRY_S = 0.2
 SHUN_S = 30.0
 """A controller that stayed silent is asked last for this long, even if it leads: only we may be cut off from it."""
 CONNECTIONS = 256
+IDLE_S = 60.0
+"""A connection is kept for this long, since a new one costs the controller more than most calls do."""
 
 
 @dataclass(frozen=True)
@@ -148,7 +150,9 @@ class Transport:
     async def _send(self, address: str, call: Call) -> Reply:
         if self._session is None:
             self._session = aiohttp.ClientSession(
-                connector=aiohttp.TCPConnector(ssl=self._tls, limit=0, limit_per_host=CONNECTIONS),
+                connector=aiohttp.TCPConnector(
+                    ssl=self._tls, limit=0, limit_per_host=CONNECTIONS, keepalive_timeout=IDLE_S
+                ),
                 headers={"Authorization": f"Bearer {self._token}", "Content-Type": "application/json"},
                 cookie_jar=aiohttp.DummyCookieJar(),
                 response_class=_Abrupt,

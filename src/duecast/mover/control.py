@@ -213,11 +213,16 @@ class Control:
             )
             await socket.send_bytes(protocol.encode(inventory))
             await asyncio.sleep(gap_s)
-            with contextlib.suppress(TimeoutError):
-                async with asyncio.timeout(sent_s + self._beat_s - time.monotonic()) as waiting:
+            with contextlib.suppress(TimeoutError):  # the loop's clock is the monotonic one
+                async with asyncio.timeout_at(self._in_step(sent_s, gap_s, self._beat_s)) as waiting:
                     while await self.news.wait() and not self._core.has_urgent_news:
                         self.news.clear()
-                        waiting.reschedule(sent_s + self._routine_gap_s)  # the loop's clock is the monotonic one
+                        waiting.reschedule(self._in_step(sent_s, gap_s, self._routine_gap_s))
+
+    def _in_step(self, sent_s: float, gap_s: float, period_s: float) -> float:
+        """Movers report together, which costs the leader less than being woken by each, and just before a replan."""
+        phase_s = (self._core.leader_s(sent_s) + gap_s + period_s / 4) % period_s
+        return sent_s + min(period_s, gap_s + period_s - phase_s)
 
 
 def _read_clock(text: str) -> float:
