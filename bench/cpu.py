@@ -20,7 +20,7 @@ from tempfile import TemporaryDirectory, TemporaryFile
 import psutil
 from blake3 import blake3
 
-from bench.movers import Bench
+from bench.movers import Bench, peak_mib
 from bench.race.rivals import RCLONE
 from duecast.lab.files import write_noise
 from duecast.net import tls
@@ -54,10 +54,6 @@ async def duecast(bench: Bench) -> float:
         out_s, in_s = (after - before for before, after in zip(before_s, bench.cpu_s(), strict=True))
         print(f"false alarms: {bench.alarms()}; at most {[peak_mib(child.pid) for child in bench.movers.values()]} MiB")
         return report("duecast", out_s, in_s, time.monotonic() - start_s)
-
-
-def peak_mib(pid: int) -> int:
-    return int(Path(f"/proc/{pid}/status").read_text().split("VmHWM:")[1].split()[0]) >> 10
 
 
 def rclone(name: str, serve: list[object], *commands: list[object]) -> float:

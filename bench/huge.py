@@ -21,8 +21,7 @@ from unittest.mock import patch
 import msgspec
 from msgspec.structs import replace
 
-from bench.cpu import peak_mib
-from bench.movers import Bench
+from bench.movers import Bench, peak_mib
 from bench.race.course import LAB, draw
 from duecast.controller.core import Core, Output
 from duecast.model.chunks import MAX_CHUNKS, from_runs, runs

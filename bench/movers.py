@@ -5,6 +5,7 @@ python -m bench.movers over                    the kernel's count on a wire twic
 python -m bench.movers loss [ROUND_TRIP_MS]    how soon and how well a 40% loss is measured, and the recovery
 python -m bench.movers detour                  a path that grows longer must not be taken for a loss
 python -m bench.movers mesh [SITES]            eight full links into every site: CPU, hop time, false alarms
+python -m bench.movers hub [NEIGHBOURS]        one site with many unshaped links, all busy both ways: its memory
 python -m bench.movers files [COUNT]           publishing and landing tiny files
 """
 
@@ -132,6 +133,10 @@ def plain_tcp_bps(network: Network, warm_s: float, timed_s: float) -> list[float
     return [8 * size_bytes / timed_s for size_bytes in received.values()]
 
 
+def peak_mib(pid: int) -> int:
+    return int(Path(f"/proc/{pid}/status").read_text().split("VmHWM:")[1].split()[0]) >> 10
+
+
 def _mbit(rates_bps: Sequence[float]) -> str:
     return " and ".join(f"{rate_bps / 1e6:.2f}" for rate_bps in rates_bps) + " Mbit/s"
 
@@ -208,6 +213,16 @@ async def mesh(bench: Bench) -> None:
         print(f"false alarms: {bench.alarms()}; machine load {os.getloadavg()[0]:.0f}")
 
 
+async def hub(bench: Bench) -> None:
+    async with bench.running() as rig:
+        datasets = await bench.publish(200_000_000, rig.sites)
+        await bench.pull_all(datasets)
+        await until(
+            lambda: all(rig.landed("middle", d) and rig.landed(s, datasets["middle"]) for s, d in datasets.items()), 300
+        )
+        print(f"the hub took at most {peak_mib(bench.movers['middle'].pid)} MiB")
+
+
 async def files(bench: Bench, count: int) -> None:
     for number in range(count):
         (bench.rig.data / str(number // 1000)).mkdir(exist_ok=True)
@@ -228,6 +243,9 @@ def main(folder: Path, name: str, number: int = 0) -> None:
         sites = number or 32
         links = " ".join(f"s{site}-s{(site + step) % sites}" for site in range(sites) for step in (1, 2, 3, 4))
         asyncio.run(mesh(Bench(folder, links)))
+    elif name == "hub":
+        links = " ".join(f"middle-s{site}" for site in range(number or 16))
+        asyncio.run(hub(Bench(folder, links, shaped=False, chunk_bytes=50 * 10**6)))
     elif name == "files":
         asyncio.run(files(Bench(folder, "a-b", shaped=False), number or 100_000))
     else:
