@@ -32,3 +32,20 @@ def test_a_full_link_stays_within_its_declared_rate_by_the_kernels_count(labs: L
     for link in LINKS:  # the last piece of the slot before may still have been on its way
         used_s = 8 * (after[link.a, link.b] - before[link.a, link.b]) / link.rate_bps
         assert 0.85 * elapsed_s < used_s <= elapsed_s + Timing(SETTINGS).piece_s, link
+
+
+def test_acknowledgements_for_the_other_direction_count_too(labs: Labs) -> None:
+    lab, slot_s = labs.start(Topology((Site("a"), Site("b")), (Link("a", "b", RATE_BPS),))), SETTINGS.slot_s
+    lab.links.reshape("a", "b", 2 * RATE_BPS)
+    for source, destination in "ab", "ba":
+        promise(lab, source, [destination], int(6 * slot_s * RATE_BPS / 8), None)
+    wait_until_busy(lab, ("a", "b"), ("b", "a"))
+
+    time.sleep(slot_s - time.time() % slot_s)
+    start_s, before = time.time(), lab.links.sent_bytes()
+    time.sleep(2 * slot_s)
+    after, elapsed_s = lab.links.sent_bytes(), time.time() - start_s
+
+    for arc in ("a", "b"), ("b", "a"):
+        used_s = 8 * (after[arc] - before[arc]) / RATE_BPS
+        assert 0.85 * elapsed_s < used_s <= elapsed_s + Timing(SETTINGS).piece_s, arc

@@ -19,12 +19,14 @@ from duecast.mover.dialer import first_to_end
 from duecast.mover.keeper import Keeper, on
 from duecast.mover.link import send_frame
 from duecast.mover.protocol import MANIFEST, Ask, Cancel, Filler, Have, Pace, Piece, Ping, Pong, Probe, Refusal, Watch
-from duecast.mover.store.interface import Copy, Damaged
+from duecast.mover.store.interface import BLOCK_BYTES, Copy, Damaged
 from duecast.mover.wire import Wire
 
 log = logging.getLogger(__name__)
 
 PROBE_PIECES = 24
+PIECES_BYTES = 24 << 20
+"""One piece for each of a site's links, together. Large pieces save CPU, but a mover holds several for every link."""
 PIECE_FIELDS_BYTES = 27
 """What a piece's message has besides its data."""
 
@@ -38,8 +40,16 @@ class Sender:
     """Lives as long as one connection. The pacer outlives it, so that connecting again earns nothing."""
 
     def __init__(
-        self, neighbour: str, request: web.Request, socket: web.WebSocketResponse, keeper: Keeper, pacer: Pacer
+        self,
+        neighbour: str,
+        request: web.Request,
+        socket: web.WebSocketResponse,
+        keeper: Keeper,
+        pacer: Pacer,
+        links: int,
     ) -> None:
+        """`links` is how many the busier of the two sites has."""
+        self._largest_bytes = max(BLOCK_BYTES, min(PIECES_BYTES // links, protocol.MAX_PIECE_BYTES))
         self._caller = caller_of(request, neighbour)
         self._neighbour, self._socket, self._keeper, self._pacer = neighbour, socket, keeper, pacer
         self._request, self._core, self._wire = request, keeper.core, Wire(socket.get_extra_info("socket"))
@@ -184,7 +194,7 @@ class Sender:
         return rate_bps * share * self._core.settings.payload_share / 8
 
     def _piece_bytes(self, bytes_per_s: float) -> int:
-        return max(1, min(int(bytes_per_s * self._core.timing.piece_s), protocol.MAX_PIECE_BYTES))
+        return max(1, min(int(bytes_per_s * self._core.timing.piece_s), self._largest_bytes))
 
     async def _pay(self, wanted_bytes: int, asked_s: float) -> int:
         """Returns how much may be sent now: one piece, or nothing if the rate has held it up for a while."""

@@ -69,6 +69,9 @@ class Server:
         self._control = control
         self._pacers: dict[str, dict[str, Pacer]] = {neighbour: {} for neighbour in keeper.core.nominal_bps}
         self._senders: dict[tuple[str, str], Sender] = {}  # for each mover of each neighbour
+        self._links_at = {
+            name: len(links) for name, links in cluster.topology.neighbours().items() if name in self._pacers
+        }
         self._tunnels: Counter[str] = Counter()
         keeper.listeners.append(self._notice)
 
@@ -138,7 +141,8 @@ class Server:
         await socket.prepare(request)
         if older := self._senders.get((neighbour, caller)):
             older.end()
-        sender = self._senders[neighbour, caller] = Sender(neighbour, request, socket, self._keeper, pacer)
+        links = max(len(self._pacers), self._links_at[neighbour])
+        sender = self._senders[neighbour, caller] = Sender(neighbour, request, socket, self._keeper, pacer, links)
         try:
             await sender.run()
         except (Invalid, ConnectionError) as error:
