@@ -48,7 +48,8 @@ Simulated, seed 1, in on-time destination-PB:
 | [mover-store.md](mover-store.md) | How a mover stores, lands and trusts data |
 | [mover-links.md](mover-links.md) | Keeping links full, and within their budgets |
 | [mover-measuring.md](mover-measuring.md) | Noticing a loss that nobody declared |
-| [mover-cpu.md](mover-cpu.md) | Bytes for each CPU-second, against rclone |
+| [mover-cpu.md](mover-cpu.md) | Bytes for each CPU-second, against rclone; TLS on the socket itself |
+| [huge-datasets.md](huge-datasets.md) | 200 TB in millions of files: messages, memory, and a pack that was too large |
 | [several-movers.md](several-movers.md) | Several movers at one site: a lead, a fence, and loans of a link |
 | [race.md](race.md) | One large copy, against the smallest cut, rclone and BitTorrent |
 | [buckets.md](buckets.md) | Datasets in S3 buckets |

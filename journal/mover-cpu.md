@@ -1,29 +1,68 @@
 # Bytes for each CPU-second, against rclone
 
 `python -m bench.cpu`: 2 GB in eight files over TLS on loopback, 16 MB chunks, user and system time of both ends
-together. Duecast hashes at both ends, syncs each chunk and lands the replica; rclone syncs nothing. The target is 70%.
-Three runs, at loads of 46 to 65 on 32 cores, in MB for each CPU-second:
+together. Duecast hashes at both ends, syncs each chunk, hashes again and lands the replica; rclone syncs nothing. The
+target is 70% of rclone with checksums. Its own checks use MD5, which flatters us, so the row to go by is BLAKE3.
 
-| | Runs | Duecast has |
+On a quiet machine (32 cores, AMD EPYC), the two versions in turn, three runs each, in MB for each CPU-second:
+
+| | asyncio's TLS, aiohttp's frames (`eb11cef`) | Our own transport (`2345062`) |
 |---|---|---|
-| Duecast | 209, 184, 180 | |
-| rclone 1.75 over S3, with its own MD5 checks | 129, 129, 124 | 142 to 162% |
-| rclone over HTTPS, then BLAKE3 against ready sums | 339, 322, 329 | **55 to 62%** |
-| rclone over HTTPS, no checksum | 438, not run, 431 | 42 to 48% |
-| Bare Python: blocking TLS socket, the same hashes and syncs | not run, 293, 314 | 57 to 63% |
+| Duecast | 203, 217, 225 | **251, 241, 250** |
+| ... in MB/s | 422, 454, 473 | 532, 505, 521 |
+| rclone 1.75 over HTTPS, then BLAKE3 against ready sums | 272, 274, 262 | 276, 270, 260 |
+| **Duecast's share of that** | 75, 79, 86% | **91, 89, 96%** |
+| ... of rclone over HTTPS with no checksum | 66, 68, 73% | 80, 75, 82% |
+| ... of rclone over S3 with its MD5 | 179, 185, 196% | 213, 209, 223% |
+| Bare Python: a blocking TLS socket, one hash at each end, the syncs | 310, 353, 343 | 368, 316, 316 |
 
-Against rclone as one would run it with checksums, the target is met. But that is MD5's doing. With the same hash it is
-**missed**, and that is the row to go by. Neither mover took more than 190 MiB.
+On the busy machine (Intel Xeon) on which we work, the old version had only 55 to 62%, at loads of 46 to 65.
 
-## Where it goes
+Neither mover took more than 142 MiB. For the largest datasets, see [huge-datasets.md](huge-datasets.md).
 
-By `perf`, the receiver takes 60 to 65% of the total. `memmove` is 11% of the sender and 14 to 17% of the receiver, more
-than the hash: asyncio's TLS copies through memory buffers, and a piece is joined again by the TLS layer, the WebSocket
-reader and the writer. Bare Python has none of that, and reaches 91 to 95% of rclone. So the bottleneck is the transport,
-not the language, the hash or the syncs. The fix is to carry the payload on a blocking TLS socket with a thread for each
-link, and keep the WebSocket for the messages. It touches pacing and measuring, and has not been built.
+## Where it went
 
-## Small fixes, none kept
+By `perf`, `memmove` was 10% of the sender and 16% of the receiver, more than the hash. asyncio's TLS copies through
+memory buffers, and a piece was joined again by msgpack, the TLS layer, the WebSocket reader and the writer. The
+interpreter was another 19%, and waking threads and sockets about 10%; both of those go by the piece, not by the byte.
+
+## The candidates
+
+We had expected to need a blocking socket and a thread for each link, which is what bare Python does. But 1,000 movers
+on one machine would then have 13,000 more threads, and pacing and measuring would need locks. So we first tried how far
+the event loop could go. These were throwaway prototypes on the busy machine; those in one column ran at the same time.
+
+| MB for each CPU-second | Load 32 to 39, in turn | Load 37 | Load 49 |
+|---|---|---|---|
+| As it was | 162 | | |
+| `aiofastnet`, a compiled replacement for asyncio's transports | 175 | | |
+| Our own frame reader on asyncio's TLS, and no join in the writer | | 194 | 202 |
+| ... with pieces of 4 MiB in place of 1, sent without a copy | | 216 | |
+| The receiver's TLS on the socket itself, pieces of 1 MiB | | 218 | |
+| ... woken only when much is there (`SO_RCVLOWAT`), and larger batches | | 224 | |
+| ... and pieces of 4 MiB | | 232 | 244 |
+| ... and malloc that neither maps nor trims | | 234 | |
+| **Both ends' TLS on the socket itself, pieces of 4 MiB** | | | **271** |
+| ... as a transport that calls its protocol for every TLS record | | | 255 |
+| ... and pieces of 1 MiB | | | 224 |
+
+`aiofastnet` would have cost one line, but it gained too little, and a failed handshake crashed its error logging.
+Kernel TLS was not tried, since this kernel lacks it. Threads were never built, since the target was passed without them.
+
+What we kept is an ordinary asyncio transport (`net/transport.py`) that fills a whole buffer before it calls back.
+aiohttp serves the mover's port over it, so there is one listener and one check of identity. The bytes on the wire are
+still WebSocket frames. So old and new movers should be able to talk, and the tests that play a hostile neighbour with an
+ordinary WebSocket still reach the real parser. We had blamed the WebSocket, but its framing costs ten bytes a piece;
+only the library's copying mattered. No thread was added.
+
+**Large pieces cost memory for every link.** With 16 unshaped neighbours, busy both ways, a hub took 434 MiB
+(`python -m bench.movers hub`). Now pieces shrink towards 1 MiB as either end has more than six links: 242 MiB with 16
+neighbours, and 273 with 32. It still grows with the number of fast links.
+
+What is left above bare Python is the second hash at the landing, zeroing a new buffer for each piece, and handing
+pieces from one thread to another.
+
+## Small fixes that came first, none kept then
 
 Run at the same time as their baseline, two to four times each:
 

@@ -51,9 +51,18 @@ That came second: without it, the relay test was once 0.3% over its bound on byt
 
 At 200 ms some runs lose about 8% in a direction, before as well as after. We have not found out why.
 
-What is still over is the acknowledgements and asks for the opposite flow. On the idle direction they were 0.5, 1.3 and
-1.7% of it in three runs, as the kernel chose to acknowledge. They belong to another connection, and are not charged.
-`checks.outside --phase failover --minutes 1` found none of 338 link-slots over its rate.
+What was still over was the acknowledgements and asks for the opposite flow: 0.5, 1.3 and 1.7% of it in three runs, as
+the kernel chose to acknowledge. They belong to another connection. Now the receiver reads from `TCP_INFO` what its own
+connection has sent, and charges that to the pacer of the other direction. With the new transport
+([mover-cpu.md](mover-cpu.md)), one run each, side by side at a load of 42:
+
+| | `eb11cef` | `2345062` |
+|---|---|---|
+| Wire twice as fast, full both ways (`python -m bench.movers over`) | 100.7% of declared, 9.45 Mbit/s verified | 99.3 and 99.6%, 9.35 Mbit/s |
+| Shaped, against plain TCP: round trip under 1 ms | 99.6% | 99.9% |
+| ... 100 ms | 98.2% | 99.9% |
+
+`checks.outside --phase failover --minutes 1` had found none of 338 link-slots over its rate.
 
 ## A stalled link gives its chunks away, but does not drop them
 

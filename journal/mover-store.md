@@ -67,9 +67,7 @@ replica, one after a changed byte, and all after a deletion (`tests/cluster/test
 ## Limits
 
 - Repairing one chunk of a replica fetches one chunk, but copies the rest locally, and needs the space for that.
-- The index from offsets to files is in memory while a tree is served, and grows with their number. The 500 MiB
-  bound is shown for large files (164 MiB at most, with 2 GB in 16 MB chunks) and will not hold for ten million files.
-  Manifests are in memory too: 2 MB for each dataset of the largest size.
+- For memory, and for what millions of files cost, see [huge-datasets.md](huge-datasets.md).
 - A partly received chunk survives the loss of its sender, but not a restart of its receiver.
 - A bit that flips in an idle replica is found by a restart, by serving it, by `verify`, or by the scrub, which reads
   its share of the store in every slot, for a tenth of the slot at most. At 1 GB/s that covers 260 TB in its 30 days; a

@@ -30,7 +30,7 @@ would take it about 25 minutes; sizes differ, so compare the rows of equal size.
 
 The aims were 3 times sooner than rclone (it is 13 and 9 times), sooner than a swarm with fewer bytes (yes, though by
 only 9 to 18% for one copy), and 1.2 times the limit. That last is just met for the large copy, and not for smaller ones:
-at both 100 and 250 MB it ends 10 to 14 s after the limit, probably since the fill plans one hop in a round. The seed is a kind one: see below.
+at both 100 and 250 MB it ends 10 to 14 s after the limit, probably since the fill plans one hop in a round. The seed is a kind one, and the fill has changed since: see [From every source](#from-every-source).
 
 ## It was the fill, not the movers
 
@@ -57,4 +57,46 @@ promise the same space. A first version also used thin links, and the relay-cras
 another run we saw relays pulling 1.1 MB back over a destination's slow link, whose acknowledgements would be about
 that excess. The lab's figures above predate this rule, which changes nothing where all links are equal.
 
-Left to gain: a new promise gets no work ahead until the next slot begins, and rarest-first is untried under load.
+## From every source
+
+One kind seed proves little. `python -m bench.race.simulated` races ten sources in the simulator. Times the limit: the
+mean, and the worst. The limit of 75 TB is 17 or 21 rounds, and a simulated chunk needs a round for each hop.
+
+| Fill | 75 TB, soonest | ... due in a day | 300 TB, soonest | ... due in a day |
+|---|---|---|---|---|
+| As above | 1.49, 1.77 | 1.72, 1.94 | 1.13, 1.26 | 1.30, 1.61 |
+| Work ahead starts with the yes, and is not tied to the booked routes | 1.50, 1.71 | 1.53, 1.71 | 1.14, 1.30 | 1.20, 1.50 |
+| ... plainly rarest first | 1.41, 1.65 | 1.40, 1.59 | 1.14, 1.26 | 1.25, 1.51 |
+| ... or what only one neighbour has, and among those the rarest | 1.39, 1.65 | 1.33, 1.47 | 1.10, 1.15 | 1.11, 1.20 |
+| **... and before that, what is soon booked from the source** | 1.33, 1.47 | 1.33, 1.47 | 1.09, 1.15 | 1.11, 1.20 |
+
+Three things were wrong. A new promise had no work ahead until the next slot; now a yes starts a replan, if at most 12
+promises are active. A region's links all brought the same chunks, so that in the end one link alone had what the region
+lacked. And bookings that fell due pulled chunks from the source that had left it once already, up to 30% of a round.
+Plain rarest-first, the textbook answer, was the worst of the three choices on the large copy.
+
+A real mover also need not wait a round to forward a chunk, but its orders named only what the model expected to be there.
+So each link's orders now end with "anything that the neighbour has". A site that only helps has space set aside for all
+of it. With real movers, on a machine that ran nothing else but that the race alone kept at a load of 17 to 32; every run:
+
+| Seed | Limit for 250 MB | Before (`eb11cef`) | 250 MB (75 TB) | 500 MB (150 TB) | 250 MB, scattered |
+|---|---|---|---|---|---|
+| 1 | 52.6 s | 1.17 | **1.05** | | |
+| 2 | 42.1 s | | **1.16** | | |
+| 3 | 42.1 s | 1.47 | 1.25, 1.27 | **1.14** | 1.30 |
+| 4 | 42.1 s | | 1.21 | | |
+| 5 | 52.6 s | | **1.06** | | |
+| 6 | 42.1 s | 1.45 | 1.30, 1.28 | 1.22 | 1.32 |
+| 10 | 42.1 s | | 1.41 | 1.21 | 1.27 |
+
+So **1.2 is met from three of seven sources at 250 MB, and missed from four.** Seeds 3, 6 and 10 were picked for the
+larger size as among the simulator's worst, and there it is met once and missed twice by a hair. A limit of 42.1 s means that
+the source's five links and every destination's five must all be full from first to last. Links carried 1.39 times what
+was delivered, as before, and the source 1.10 to 1.15 times the size (1.64 with seed 2). On the busy machine, at loads of
+57 and 79, seed 6 took 1.60 and 1.83. The rivals were not raced again.
+
+In that last run the slowest site had idle links for the first half, because its nearest neighbours had nothing that it
+lacked, and then ran flat out to the end. We guessed that taking the *lowest* of "anything" made them alike, and let each
+link take a scattered chunk. That is the last column: one gain, two losses, and not kept.
+
+Simulated volume did not fall: `steady` went from 527.5 to 528.0 PB, and `overload` from 737.3 to 743.5, which is noise.
