@@ -115,15 +115,16 @@ def test_what_is_scheduled_is_what_came_plus_what_is_lacking_and_still_fits() ->
     assert story.take(Scheduled) == [Scheduled("x", 1, 50 * CHUNK_BYTES)]
 
 
-def test_a_chunk_that_comes_before_the_end_of_a_slot_is_noticed_counts_in_the_next() -> None:
+@pytest.mark.parametrize("late_s", [0.25, 0.01])
+def test_chunks_that_come_before_the_end_of_a_slot_is_noticed_are_counted(late_s: float) -> None:
     story = Story()
     story.wait(9.875)
     story.order(pull("x", fetch(0, 3)))
     story.offer("x")
-    story.now_s += 0.25
+    story.now_s = 10 + late_s
     for ask in story.asks("x")[:2]:
         story.deliver("x", ask)
-    story.wait(0.125)
+    story.core.tick(story.now_s)
     said_bytes = {(each.neighbour, each.slot): each.size_bytes for each in story.take(Scheduled)}
     assert sum(said_bytes.values()) == 3 * CHUNK_BYTES
 

@@ -38,13 +38,10 @@ class Schedule:
         slot, slot_s, share = self._settings.slot_at(leader_s), self._settings.slot_s, self._settings.payload_share
         starting = self._slot is None  # even a zero is news then: it replaces what was said before a crash
         if slot != self._slot:
-            self._slot, self._updated_s = slot, slot * slot_s
             for name, inlet in self._inlets.items():
-                # A slot's end is noticed a little late, and what came meanwhile may be more than was said of it.
-                said_bytes = self._accounts[name].said_bytes if name in self._accounts else 0
-                since_bytes = int(share * capacity_bytes(inlet.pull.rates, self._updated_s, leader_s))
-                inlet.slot_bytes = max(0, min(inlet.slot_bytes - said_bytes, since_bytes))
+                inlet.slot_bytes = self._close_account(name, inlet, slot, leader_s) if name in self._accounts else 0
                 self._accounts[name] = _Account(inlet.pull.rates)
+            self._slot, self._updated_s = slot, slot * slot_s
         for name, inlet in self._inlets.items():
             account = self._accounts[name]
             account.past_bytes += share * capacity_bytes(account.rates, self._updated_s, leader_s)
@@ -57,6 +54,22 @@ class Schedule:
                 account.said_bytes = size_bytes
                 self._out.append(Scheduled(name, slot, size_bytes))
         self._updated_s = leader_s
+
+    def _close_account(self, name: str, inlet: Inlet, slot: int, leader_s: float) -> int:
+        """A slot's end is noticed late, so more may have come than was said of it. Returns the part that is `slot`'s.
+
+        That is as much as can have crossed since. Any more had crossed before, and was waiting to be read.
+        """
+        account, start_s, share = self._accounts[name], slot * self._settings.slot_s, self._settings.payload_share
+        since_bytes = int(share * capacity_bytes(inlet.pull.rates, start_s, leader_s))
+        carried_bytes = max(0, min(inlet.slot_bytes - account.said_bytes, since_bytes))
+        room_bytes = int(account.past_bytes + share * capacity_bytes(account.rates, self._updated_s, start_s))
+        if (
+            self._slot == slot - 1
+            and (came_bytes := min(inlet.slot_bytes - carried_bytes, room_bytes)) > account.said_bytes
+        ):
+            self._out.append(Scheduled(name, slot - 1, came_bytes))
+        return carried_bytes
 
     def _ordered_bytes(self, inlet: Inlet, limit_bytes: int) -> int:
         counted: dict[str, Chunks] = {}
