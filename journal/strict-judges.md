@@ -37,6 +37,7 @@ and lose its movers before the orders left. It now answers once an end of the li
 | `tight` 1 | A mover that had just restarted owned to no orders, so its chunks counted as lost for a moment, and were repaired around. | It reports the saved orders that it obeys. |
 | by reading | A proof could claim chunks that a restarted or quiet site held already. | No proof then. |
 | `rehearsal` 2 | A chunk waited about 0.6 s for a busy disk, and so was dated 0.52 s after its sender's crash, where 0.5 s is allowed. | The mover dates a chunk when its hash matches, not after the `fsync`. It can still wait for the batch before. |
+| blackout 21 | A yes went out, and the quorum was lost before its orders, which waited up to 0.25 s to share a message. Four destinations were late. | A yes that is booked within the orders' reach is ordered by its own commit. |
 | `tight` 2 | The replay itself died: a user deleted a file on a disk that was being emptied. | The disk goes in one rename. |
 
 **One finding is open** (blackout 21). The quorum was lost while a yes was being committed. The write survived, but the leader could

@@ -5,6 +5,7 @@ import pytest
 
 from duecast.controller.core import Core
 from duecast.controller.core.records import ClusterRecord
+from duecast.model.api import Submission
 from duecast.model.chunks import span
 from duecast.model.dataset import Dataset
 from duecast.model.errors import Conflict, Invalid, NotFound
@@ -252,3 +253,13 @@ def test_a_busy_site_hears_of_a_distant_promise_soon_and_of_a_near_one_at_once()
     assert len(stage.orders["b"].duties) == 1000
     stage.promise("a", "b", 1, 120)
     assert len(stage.orders["b"].duties) == 1002
+
+
+@pytest.mark.parametrize(("within_s", "ordered"), [(120, {"b", "c"}), (4000, set())])
+def test_a_yes_that_is_due_soon_is_ordered_by_the_commit_that_saves_it(within_s: float, ordered: set[str]) -> None:
+    stage = Stage("a-b b-c")
+    stage.now_s += 40
+    stage.wait(0)  # every site has just had orders
+    submission = Submission(dataset=stage.publish("a", 10).id, destinations=("c",), within_s=within_s)
+    assert stage.core.submit(submission, "key", CALLER, stage.now_s).promised
+    assert set(stage.core.drain(stage.now_s).orders) == ordered

@@ -64,6 +64,12 @@ class OrderBook:
         if fetches:
             self._links_of[promise.id] = list(fetches)
 
+    def hasten(self, promise: Promise) -> None:
+        """If it is booked soon, its orders go out with the commit of its yes: that may be this leader's last."""
+        if promise.plan.first_round < self.reach_round:
+            for link in promise.plan.routes:
+                self.renew(self._backbone.heads[link], at_once=True)
+
     def _touch(self, link: int) -> None:
         self._fetches.pop(link, None)
         self.renew(self._backbone.heads[link])

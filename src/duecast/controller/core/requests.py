@@ -85,6 +85,7 @@ class Requests:
         if record.state == "active":
             self._sites.pinned.setdefault(record.dataset.id, self._orders.next_stamp)
             self._activate(record)
+            self._orders.hasten(self._planner.promises[record.id])
 
     def _remember(self, record: RequestRecord) -> None:
         self.by_id[record.id] = self.by_key[record.caller.tenant, record.key] = record
