@@ -135,3 +135,7 @@ never had a leader waits twice `silence_s` before its first.
 and served none. A mover's first report after a start obeys no orders, so its chunks count only from its second.
 The replan for its return ran between the two, and by the next slot the copy had landed the long way round. The test had
 been passing on where in the slot the return fell. Now chunks that begin to count start a replan of their own.
+
+That mended the symptom. The rolling restart then failed once, by a second, on a busy machine: for a moment each restarted
+mover's chunks had counted as lost, so the plans that relied on them were made again, and worse. The cause is gone now. A
+restarted mover reports the orders that it had saved, which it does obey, and which pin its chunks.

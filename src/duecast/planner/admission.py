@@ -27,10 +27,12 @@ class Care(NamedTuple):
     """For bettering the first plan that fits."""
     delay: int
     """The plan leaves this many rounds alone, so it can be taken that late."""
+    borrows: bool
 
 
-ASAP = Care(THOROUGH, precision=0.02, work=1_000_000, delay=0)
-OFFER = Care(ROUGH, precision=0.1, work=100_000, delay=1)
+ASAP = Care(THOROUGH, precision=0.02, work=1_000_000, delay=0, borrows=False)
+"""Such a plan is tight on all its links at once, so it keeps their whole reserve."""
+OFFER = Care(ROUGH, precision=0.1, work=100_000, delay=1, borrows=True)
 """Every no pays for its offer, so that is rougher."""
 
 
@@ -104,15 +106,15 @@ def _waste(planner: Planner, promise: Promise) -> float:
     return planner.lender.waste(holders, planner.backbone.mask(promise.destinations))
 
 
-def _limit_for(planner: Planner, promise: Promise) -> Limit:
-    lent = planner.settings.elbow_room and planner.lender.lends_to(_waste(planner, promise))
+def _limit_for(planner: Planner, promise: Promise, borrows: bool = True) -> Limit:
+    lent = borrows and planner.settings.elbow_room and planner.lender.lends_to(_waste(planner, promise))
     return Limit.STRETCHED if lent else Limit.BOOKABLE
 
 
 def earliest(planner: Planner, promise: Promise, last_round: int, care: Care, prover: Prover) -> Promise | None:
     """The promise with a plan that ends as early as can be found, from its own end to `last_round`. Books nothing."""
-    first = planner.first_round + care.delay
-    too_early = max(first, promise.end_round - 1, _cut_bound(planner, promise, last_round) - 1)
+    first, limit = planner.first_round + care.delay, _limit_for(planner, promise, care.borrows)
+    too_early = max(first, promise.end_round - 1, _cut_bound(planner, promise, last_round, limit) - 1)
     stride, found = max(4, int(care.precision * (too_early - first))), None
     while found is None:
         if too_early >= last_round:
@@ -134,7 +136,10 @@ def earliest(planner: Planner, promise: Promise, last_round: int, care: Care, pr
 def most_destinations(planner: Planner, promise: Promise, care: Care, prover: Prover) -> Promise | None:
     """The promise with a plan for as many of its destinations as can be found. Books nothing."""
     cuts = narrow_cuts(
-        planner, promise, planner.window(promise.end_round, _limit_for(planner, promise)), promise.dataset.whole
+        planner,
+        promise,
+        planner.window(promise.end_round, _limit_for(planner, promise, care.borrows)),
+        promise.dataset.whole,
     )
     cuts += [proof.cut for proof in prover.proofs(promise)]
     destinations = promise.destinations.difference(*(cut.inside for cut in cuts if cut.nearest))
@@ -158,16 +163,18 @@ def _planned(planner: Planner, promise: Promise, care: Care, prover: Prover) -> 
     """A copy of the promise with a plan. Or None, and the destinations that were in the way."""
     if proof := prover.prove(promise):
         return None, proof.cut.inside & promise.destinations
-    promise.plan, router = NO_PLAN, planner.router(promise, care.effort, _limit_for(planner, promise), delay=care.delay)
+    promise.plan, router = (
+        NO_PLAN,
+        planner.router(promise, care.effort, _limit_for(planner, promise, care.borrows), delay=care.delay),
+    )
     with planner.draft():
         planner.set_plan(promise, Plan(NO_BOOKINGS, promise.destinations))
         return replace(promise) if planner.book(promise, promise.dataset.whole, router) else None, router.stranded
 
 
-def _cut_bound(planner: Planner, promise: Promise, last_round: int) -> int:
+def _cut_bound(planner: Planner, promise: Promise, last_round: int, limit: Limit) -> int:
     """No plan can end before the narrowest cuts have had room for the whole dataset."""
     timetable, end_round = planner.timetable, max(promise.end_round, planner.first_round + 1)
-    limit = _limit_for(planner, promise)
     for _ in range(MOST_TRIES):
         window = planner.window(end_round, limit)
         cuts = narrow_cuts(planner, promise, window, promise.dataset.whole)

@@ -218,3 +218,9 @@ def test_the_narrowest_cut_does_not_hide_another_that_the_request_would_overfill
     refusal = stage.ask("a", "c", 500, 120).refusal
     assert refusal
     assert (refusal.kind, refusal.bottleneck) == ("does_not_fit", (("b", "c"),))
+
+
+def test_no_proof_is_given_for_a_deadline_beyond_the_horizon() -> None:
+    refusal = Stage("a-b", horizon_slots=10).ask("a", "b", 4000, 10**6).refusal
+    assert refusal
+    assert (refusal.kind, refusal.proof) == ("no_plan_found", None)

@@ -22,6 +22,8 @@ from duecast.planner.policies import objection
 
 MOST_OFFERS = 256
 """Remembered with their plans, since a search need not find the same plan twice."""
+MOST_CELLS = 16_000_000
+"""Links times rounds. A week of 1,000 sites would take gigabytes, and seconds to lay out while answers wait."""
 REPAIRING = "promises are being repaired after a fault, and they come first; ask again"
 
 
@@ -62,12 +64,17 @@ class Answers:
             if verdict:
                 as_asked = ask.deadline_s is not None and promise.end_round == finish.end_round(ask.deadline_s)
                 return ask.deadline_s if ask.deadline_s and as_asked else finish.promised_s(promise.end_round)
-            refusal = self._no_room(promise, ask.deadline_s or finish.promised_s(end_round), verdict.proof)
+            proof = (
+                verdict.proof if end_round < self._horizon or ask.deadline_s is None else None
+            )  # time beyond it counts
+            refusal = self._no_room(promise, ask.deadline_s or finish.promised_s(end_round), proof)
         return msgspec.structs.replace(refusal, offer=self._offer(promise, finish, prover))
 
     @property
     def _horizon(self) -> int:
-        return self._planner.now_round + self._planner.settings.horizon_slots * self._planner.settings.rounds
+        planner = self._planner
+        rounds = planner.settings.horizon_slots * planner.settings.rounds
+        return planner.now_round + min(rounds, MOST_CELLS // max(1, planner.timetable.links))
 
     def _unable(self, promise: Promise) -> frozenset[int]:
         """The destinations that are down or full."""
