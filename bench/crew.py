@@ -1,6 +1,6 @@
 """What 1, 2, 4 and 8 movers at each of two sites carry over one unshaped link. See journal/several-movers.md.
 
-python -m bench.crew [RUNS] [FILES] [MOVERS ...]
+python -m bench.crew [RUNS] [FILES] [CHUNK_MB] [MOVERS ...]
 
 Each mover is held to a core of its own, which stands for its machine, so eight need 16 idle cores. The stores are in
 /dev/shm, since one disk would be the limit. There are 2 GB for each mover, in one dataset of so many files.
@@ -23,17 +23,19 @@ from duecast.lab.processes import Child, run_daemon
 from duecast.mover.daemon import run_mover
 from tests.mover.rig import Rig, until
 
-EACH_BYTES, CHUNK_BYTES, RATE_BPS = 2 * 10**9, 16 * 10**6, 10**11
+EACH_BYTES, RATE_BPS = 2 * 10**9, 10**11
 
 
 class Outcome(NamedTuple):
-    """In MB/s, but for the last."""
+    """In MB/s."""
 
     published: float
     carried: float
     """From the orders until the last chunk is verified and durable."""
     landed: float
-    mb_per_cpu_s: float
+    sent_per_cpu: float
+    received_per_cpu: float
+    """For each second of CPU, which other work on the machine disturbs less."""
 
 
 def work(rig: Rig, name: str, core: int) -> None:
@@ -56,9 +58,10 @@ def lay_out(folder: Path, size_bytes: int, files: int) -> None:
                 file.write(block[: size - offset])
 
 
-async def measure(rig: Rig, movers: list[Child]) -> Outcome:
-    def cpu_s() -> float:
-        return sum(sum(psutil.Process(child.pid).cpu_times()[:2]) for child in movers)
+async def measure(rig: Rig, movers: dict[str, Child]) -> Outcome:
+    def cpu_s() -> list[float]:
+        crews = (rig.cluster.movers(site) for site in "ab")
+        return [sum(sum(psutil.Process(movers[name].pid).cpu_times()[:2]) for name in crew) for crew in crews]
 
     await rig.start_leader()
     try:
@@ -73,38 +76,39 @@ async def measure(rig: Rig, movers: list[Child]) -> Outcome:
         start_s, before_s = time.monotonic(), cpu_s()
         await rig.order("b", dataset, "a", rate_bps=RATE_BPS)
         await until(lambda: rig.held("b", dataset) == dataset.whole, 300)
-        carrying_s, used_s = time.monotonic() - start_s, cpu_s() - before_s
+        carrying_s = time.monotonic() - start_s
+        used_s = [after - before for before, after in zip(before_s, cpu_s(), strict=True)]
         await until(lambda: rig.landed("b", dataset), 300)
         landing_s = time.monotonic() - start_s
         assert len(rig.recorded("b", "transfer")) == dataset.chunks, "a chunk crossed twice"
-        return Outcome(size_mb / publishing_s, size_mb / carrying_s, size_mb / landing_s, size_mb / used_s)
+        return Outcome(*(size_mb / took_s for took_s in (publishing_s, carrying_s, landing_s, *used_s)))
     finally:
         await rig.stop_leader()
 
 
-def run(folder: Path, count: int, files: int) -> Outcome:
+def run(folder: Path, count: int, files: int, chunk_bytes: int) -> Outcome:
     folder.mkdir()
-    rig = Rig(folder, "a-b", slot="10s", rate_bps=RATE_BPS, chunk_bytes=CHUNK_BYTES, movers=dict.fromkeys("ab", count))
+    rig = Rig(folder, "a-b", slot="10s", rate_bps=RATE_BPS, chunk_bytes=chunk_bytes, movers=dict.fromkeys("ab", count))
     lay_out(rig.data, count * EACH_BYTES, files)
     places = zip(rig.cluster.mover_addresses, idlest_cores(), strict=False)
-    movers = [Child(partial(work, rig, name, core), folder / "log") for name, core in places]
+    movers = {name: Child(partial(work, rig, name, core), folder / "log") for name, core in places}
     try:
         return asyncio.run(measure(rig, movers))
     except AssertionError:
         print((folder / "log").read_text())
         raise
     finally:
-        for child in movers:
+        for child in movers.values():
             child.kill()
         shutil.rmtree(folder)
 
 
-def main(folder: Path, runs: int = 3, files: int = 64, *counts: int) -> None:
+def main(folder: Path, runs: int = 3, files: int = 64, chunk_mb: int = 16, *counts: int) -> None:
     outcomes: dict[int, list[Outcome]] = {count: [] for count in counts or (1, 2, 4, 8)}
     for _ in range(runs):
         for count, own in outcomes.items():
             busy = psutil.cpu_percent(0.5) * (os.cpu_count() or 1) / 100
-            own.append(run(folder / "run", count, files))
+            own.append(run(folder / "run", count, files, chunk_mb * 10**6))
             figures = ", ".join(f"{name} {value:.0f}" for name, value in own[-1]._asdict().items())
             print(f"{count} mover(s): {figures}; {busy:.0f} cores were busy before", flush=True)
     first = outcomes[min(outcomes)]

@@ -24,3 +24,12 @@ def test_while_the_neighbour_replaces_a_frozen_lead_it_is_not_that_one_that_is_c
     assert choice.best(0, 1.2) == ("changing", SETTINGS.silence_s / 4)  # it may have frozen since
     choice.failed("changing", 1.9, hung=True)
     assert choice.best(0, 2.0) == ("frozen", SETTINGS.silence_s)  # or the way there is long
+
+
+def test_one_that_was_called_before_it_had_started_is_used_as_soon_as_it_has_joined() -> None:
+    choice = Choice("here", "pq", SETTINGS)
+    choice.failed("q", 0.0, hung=False)
+    choice.would_move("p", "p", 0, 0.1)
+    assert {choice.would_move("p", "pq", rank, 0.2) for rank in (0, 1)} == {False, True}
+    choice.failed("q", 0.3, hung=False)
+    assert {choice.would_move("p", "pq", rank, 0.4) for rank in (0, 1)} == {False}

@@ -13,7 +13,7 @@ from duecast.mover.crew.stores import FollowerStore, LeadStore
 from duecast.mover.store.disk import locked, open_store
 from duecast.mover.store.interface import Copy, Overtaken
 from duecast.mover.store.shared import SharedCopy
-from duecast.mover.store.spool import Spool
+from duecast.mover.store.spool import MEMORY_BYTES, Spool
 from tests.mover.store.media import CHUNK_BYTES, fill
 from tests.mover.trees import awkward_tree, describe
 
@@ -49,8 +49,9 @@ class Site:
         copy.write(chunk, 0, b"".join(self.original.read(chunk)))
 
 
-@pytest.fixture
-def site(tmp_path: Path) -> Iterator[Site]:
+@pytest.fixture(params=[MEMORY_BYTES, 0], ids=["chunks wait in memory", "in files"])
+def site(tmp_path: Path, request: pytest.FixtureRequest, monkeypatch: pytest.MonkeyPatch) -> Iterator[Site]:
+    monkeypatch.setattr("duecast.mover.store.spool.MEMORY_BYTES", request.param)
     with ExitStack() as ending:
         yield Site(tmp_path, ending)
 

@@ -45,8 +45,9 @@ class Choice:
 
     def would_move(self, current: str, live: Sequence[str], rank: int, now_s: float) -> bool:
         """Call when the current mover says which are at work."""
+        for name in {current} | set(live) - set(self._live):  # one that has just joined deserves another call
+            self._failures.pop(name, None)
         self._live = [name for name in live if name in self._listed]
-        self._failures.pop(current, None)
         return current in self._live and self.best(rank, now_s)[0] != current
 
     def failed(self, mover: str, now_s: float, *, hung: bool) -> None:

@@ -49,7 +49,7 @@ class Copy(Protocol):
         """Yields blocks of at least this size. Raises Damaged in place of the last unless the whole chunk is right."""
 
     def write(self, chunk: int, offset: int, data: bytes | memoryview) -> None:
-        """In order, and the last bytes of a chunk only once all of it has matched its hash."""
+        """In order, and the last bytes of a chunk only once all of it has matched its hash. It may keep `data`."""
 
     def sync(self) -> None:
         """Makes what was written durable."""

@@ -65,7 +65,7 @@ class SharedCopy(DiskCopy):
         if not self.needs(chunk):
             raise Overtaken("the chunk is held already")
         self._verified &= ~(1 << chunk)
-        if self._spool.write((self, chunk), offset, data) == self.dataset.bytes_in(1 << chunk):
+        if self._spool.write((self, chunk), self.dataset.bytes_in(1 << chunk), offset, data):
             self._verified |= 1 << chunk
 
     def sync(self) -> None:

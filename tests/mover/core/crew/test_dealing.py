@@ -48,10 +48,21 @@ class Crew:
 
 def test_one_dataset_is_spread_and_more_is_dealt_as_chunks_arrive() -> None:
     crew = Crew()
-    assert (tuple(runs(crew.own)), tuple(runs(crew.others))) == (((0, 3),), ((50, 53),))
+    assert (tuple(runs(crew.own)), tuple(runs(crew.others))) == (((0, 2),), ((50, 52),))
     crew.lead.holds(Stored(DATA, 1 << 50))
     crew.wait(0.1)
     assert tuple(runs(crew.others)) == ((51, 54),)
+
+
+def test_on_a_link_that_is_far_faster_than_the_movers_none_is_dealt_more_than_it_has_shown_it_can_take() -> None:
+    crew = Crew()
+    crew.lead.adopt(replace(ORDERS, version=2, pulls=(pull("x", fetch(), rate_bps=1000 * RATE_BPS),)), crew.now_s)
+    crew.wait(0.1)
+    before = crew.others
+    assert before.bit_count() == 2
+    crew.lead.holds(Stored(DATA, before))
+    crew.wait(0.1)
+    assert crew.others.bit_count() == 4
 
 
 def test_no_more_is_dealt_than_the_store_has_room_for() -> None:
@@ -63,18 +74,18 @@ def test_no_more_is_dealt_than_the_store_has_room_for() -> None:
 def test_a_slow_mover_keeps_what_it_is_getting_and_a_stuck_one_loses_it_once_it_has_heard() -> None:
     crew = Crew()
     crew.wait(10, busy=crew.others)
-    assert (crew.others, crew.lead.dealer.returned) == (7 << 50, {})
+    assert (crew.others, crew.lead.dealer.returned) == (3 << 50, {})
     crew.wait(3, obeys=False)
-    assert (crew.others & 7 << 50, crew.lead.dealer.returned) == (0, {})
+    assert (crew.others & 3 << 50, crew.lead.dealer.returned) == (0, {})
     crew.wait(0.2)
-    assert crew.lead.dealer.returned[DATA.id] & 7 << 50 == 7 << 50
+    assert crew.lead.dealer.returned[DATA.id] & 3 << 50 == 3 << 50
 
 
 def test_a_mover_that_crawls_while_another_does_not_loses_its_chunks() -> None:
     crew = Crew()
     crew.lead.holds(Stored(DATA, 1))
     crew.wait(1.5, busy=crew.others)
-    assert crew.others == 7 << 50
+    assert crew.others == 3 << 50
     crew.wait(1.5, busy=crew.others)
     assert crew.others == 0
 
@@ -82,13 +93,13 @@ def test_a_mover_that_crawls_while_another_does_not_loses_its_chunks() -> None:
 def test_the_chunks_of_one_that_left_are_dealt_again_only_after_a_look_in_the_store() -> None:
     crew = Crew()
     crew.lead.leave(crew.other)
-    crew.lead.holds(Stored(DATA, DATA.whole & ~(7 << 50)))
+    crew.lead.holds(Stored(DATA, DATA.whole & ~(3 << 50)))
     crew.lead.grants(2, 1)
     assert crew.own == 0
-    crew.lead.holds(Stored(DATA, DATA.whole & ~(6 << 50)))
+    crew.lead.holds(Stored(DATA, DATA.whole & ~(2 << 50)))
     crew.lead.dealer.collected(DATA.id, crew.lead.dealer.returned.pop(DATA.id))
     crew.lead.grants(2, 1)
-    assert crew.own == 6 << 50
+    assert crew.own == 2 << 50
 
 
 def test_no_grant_outlasts_the_leads_lease_by_the_followers_own_clock() -> None:

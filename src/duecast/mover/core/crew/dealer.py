@@ -8,6 +8,7 @@
 A chunk is with one mover at a time, and is dealt again only after a look in the store has shown that it is not there.
 """
 
+import math
 from collections import Counter, defaultdict
 from collections.abc import Hashable, Mapping, Sequence
 from dataclasses import dataclass, field
@@ -23,6 +24,8 @@ from duecast.mover.core.stock import Stock
 from duecast.mover.core.timing import Timing
 from duecast.mover.protocol import MAX_ASKS
 
+GROWTH = 1.5
+"""A mover is dealt enough to go this much faster than it has lately gone."""
 STRAGGLING = 4
 """A mover that takes this many times as long as another loses the chunk, and what it has of it."""
 
@@ -48,6 +51,8 @@ class _Link:
     """Members that got nothing done here, and until when the others get the first try."""
     last_done: dict[Hashable, tuple[int, float]] = field(default_factory=dict)
     """The size of each member's last chunk, and how long it took."""
+    lately: dict[Hashable, tuple[float, float]] = field(default_factory=dict)
+    """The bytes that each has delivered, fading with time, and as of when."""
 
 
 class Dealer:
@@ -92,6 +97,7 @@ class Dealer:
         for link in self._links.values():
             link.resting_s.pop(member, None)
             link.last_done.pop(member, None)
+            link.lately.pop(member, None)
 
     def collected(self, dataset: str, chunks: Chunks) -> None:
         self._free(dataset, chunks)
@@ -108,8 +114,7 @@ class Dealer:
         for dataset, chunk in list(self._deals):
             stock = self._stocks.get(dataset)
             if stock is None or not stock.lacks(chunk):
-                deal = self._deals.pop((dataset, chunk))
-                self._links[deal.link].last_done[deal.member] = deal.size_bytes, now_s - deal.dealt_s
+                self._note_done(self._deals.pop((dataset, chunk)), now_s)
                 self._free(dataset, 1 << chunk)
         self.short_of_room = False
         queued_bytes: defaultdict[str, Counter[Hashable]] = defaultdict(Counter)
@@ -127,17 +132,19 @@ class Dealer:
         self, name: str, members: Sequence[Hashable], queued_bytes: Counter[Hashable], room_bytes: int, now_s: float
     ) -> int:
         """Returns the size of the chunk, or 0 if there is none to deal."""
-        link, inlet, member = self._links[name], self._inlets[name], min(members, key=queued_bytes.__getitem__)
+        link, inlet = self._links[name], self._inlets[name]
+        # A mover that cannot fill its part of the link must not hoard.
+        part_bytes = inlet.bytes_per_s * self._ahead_s(name)
+        able_bytes = {each: min(part_bytes, GROWTH * self._lately_bytes(name, each, now_s)) for each in members}
+        member = min(members, key=lambda each: (queued_bytes[each] - able_bytes[each], queued_bytes[each]))
         place = members.index(member) / len(members)
         picked = link.picker.pick(partial(self._first_free, link, place), due_only=False)
         if picked is None or not inlet.rate_bps:
             return 0
         dataset = self._stocks[picked[0]].dataset
         size_bytes = dataset.bytes_in(1 << picked[1])
-        # Twice what a mover keeps asked for, since a chunk counts until it is written. A due booking may go beyond.
-        window_bytes = 2 * inlet.bytes_per_s * (inlet.round_trip_s + self._timing.queue_s)
-        depth_bytes = min(window_bytes, 2 * MAX_ASKS * dataset.chunk_bytes) + dataset.chunk_bytes
-        if queued_bytes[member] >= depth_bytes + link.picker.is_due * dataset.chunk_bytes:
+        depth = min(max(1.0, able_bytes[member] / dataset.chunk_bytes), 2 * MAX_ASKS) + 1 + link.picker.is_due
+        if queued_bytes[member] >= depth * dataset.chunk_bytes:
             return 0
         if size_bytes > room_bytes:
             self.short_of_room = not self._deals
@@ -166,6 +173,20 @@ class Dealer:
                 if chunks != link.offered.get(dataset):
                     link.picker.wake(dataset, chunks & ~link.offered[dataset] if dataset in link.offered else ANY)
                     link.offered[dataset] = chunks
+
+    def _ahead_s(self, name: str) -> float:
+        """Twice what a mover keeps asked for, since a chunk counts until it is written."""
+        return 2 * (self._inlets[name].round_trip_s + self._timing.queue_s)
+
+    def _lately_bytes(self, name: str, member: Hashable, now_s: float) -> float:
+        """About what it delivers in `_ahead_s`."""
+        size_bytes, at_s = self._links[name].lately.get(member, (0.0, now_s))
+        return size_bytes * math.exp((at_s - now_s) / self._ahead_s(name))
+
+    def _note_done(self, deal: _Deal, now_s: float) -> None:
+        link = self._links[deal.link]
+        link.last_done[deal.member] = deal.size_bytes, now_s - deal.dealt_s
+        link.lately[deal.member] = self._lately_bytes(deal.link, deal.member, now_s) + deal.size_bytes, now_s
 
     def _is_straggling(self, deal: _Deal, now_s: float) -> bool:
         return deal.withdrawn_in is None and any(
