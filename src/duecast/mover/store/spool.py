@@ -1,6 +1,6 @@
 """Where a mover that shares its store keeps chunks until they are verified. Only for the writer's thread.
 
-Chunks stay in the buffers in which they came, as far as memory allows. Others go to unnamed files in TMPDIR, at the cost
+Chunks stay in the buffers that they came in, as far as memory allows. Others go to unnamed files in TMPDIR, at the cost
 of one more copy. Those are never synced and are used over and over, so they mostly live in the page cache.
 """
 
