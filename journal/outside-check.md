@@ -114,6 +114,10 @@ and no probe crossed any of 15 closed links. No run tried the rule on an undecla
 The replays at 6a138c1 were clean too: `rehearsal` ([lab-rehearsal.md](lab-rehearsal.md)), and `tight` with 200 faults
 ([lab-faults.md](lab-faults.md)).
 
+## With the strict judges
+
+The later runs, and what they found, are in [strict-judges.md](strict-judges.md#the-runs). One finding is open.
+
 ## Where the check was wrong
 
 - It let our own removal of a replica excuse a wrong hash, which hid finding 1 from the rule meant for it. Tightened.

@@ -60,7 +60,46 @@ and a later schedule line hid an earlier one that the link could never have carr
 
 ## The runs
 
-They are being repeated.
+Every run is listed, in order. Seeds 1 and 21 are the earlier ones, and 2 and 22 are fresh. The machine has 32 cores and one disk, and
+other work kept it busy: the load average is given with each failure. A run that failed was repeated only after a fix.
+
+| Replay with 200 faults, fault seed | Version | Accepted | Late destinations | False alarms | Proofs | Audit and strict referee |
+|---|---|---|---|---|---|---|
+| `rehearsal` 1 | 7034bb3 | 69 of 125 | 0 of 696 | 0 | | clean |
+| `rehearsal` 1 | b7cdba5 | 66 | 12 of 654 | 0 | | clean |
+| `rehearsal` 1 | 1e73671 | 67 | 39 of 663 | 0 | | clean |
+| `rehearsal` 2 | ff5a389 | 70 | 0 of 694 | 0 | | the dead receiver's schedule |
+| `rehearsal` 2 | 6adc174 | 69 | 0 of 682 | 3 | | the crash that was dated early (load up to 108) |
+| `rehearsal` 2 | b7cdba5 | 69 | 0 of 682 | 0 | | the chunk that was dated after its `fsync` (load 35) |
+| `rehearsal` 2 | 1e73671 | 66 | 0 of 641 | 0 | | **16 chunks dated 0.54 to 0.82 s after their sender's crash** (load up to 144) |
+| `tight` 1 | 7034bb3 | 97 of 292 | 48 of 355 | 65 | 67 | clean |
+| `tight` 1 | d02c01e | 95 | 55 of 348 | 15 | 74 | clean |
+| `tight` 1 | b7cdba5 | 100 | 54 of 360 | 18 | 54 | clean |
+| `tight` 1 | 1e73671 | 95 | 58 of 353 | 24 | 46 | clean |
+| `tight` 2 | ff5a389 | | | | | the replay died |
+| `tight` 2 | 6adc174 | 89 | 62 of 319 | 19 | 64 | clean |
+| `tight` 2 | after b7cdba5 | 92 | 69 of 332 | 20 | 67 | clean |
+
+Of `rehearsal`'s 51 late destinations, 49 were put down to one site that came back with an empty disk.
+
+| Outside check | Every rule held | Rules broken |
+|---|---|---|
+| seed 21, f153a8a | failover, blackout, unheard, leaf | storm: the slow ledger (load 42) |
+| seed 21, ff5a389 | storm, blackout | |
+| seed 22, ff5a389 | storm, failover, leaf | |
+| seed 22, 6adc174 | storm, blackout | unheard: both detour findings; and one miss and two false alarms from slow landings (load 134) |
+| seed 21, b7cdba5 | failover, unheard, leaf, storm | **blackout: the open finding** (load 26) |
+| seed 22, b7cdba5 and just after | all five | |
+| seed 21, 1e73671 | failover, unheard, storm | blackout: the yes without orders; and calls of 10 to 13 s (load 215 to 241). **leaf: slow landings** (load 71 to 130) |
+| seed 21, 3ceb677 | blackout | |
+
+So each replay and phase has been clean under the strict judges with its earlier seed, but no one version has been clean in all of them, and
+`rehearsal` with the fresh seed never was. Two failures are put down to the machine, and were neither fixed nor run again:
+
+- **The 16 chunks.** In that run the median chunk took 0.45 s from ask to hash, where it otherwise takes 0.22 s. A mover that lags by
+  more than half a second, but less than a pause, still dates a chunk too late for the judges.
+- **Slow landings.** Trees of 838 files, with every chunk there, took up to 38 s to land, and three destinations were late with no fault.
+  Such a landing calls `syncfs`, which waits for everything that anyone has written to that file system. That is the likely cause, and was not measured.
 
 ## Fewer false alarms
 
@@ -78,7 +117,8 @@ would be too late (`controller/core/doubt.py`). Declared losses and lost copies 
 | `stormy`, simulated, before and after | 108 | 3 | 227 s | unchanged |
 
 The price is the median notice of `will_miss`; `at_risk` comes when `will_miss` did. Two slots is also the longest that `tight`'s
-faults last, which flatters the figure. The misses vary from 45 to 55 between runs, and no plan was changed.
+faults last, which flatters the figure. No plan was changed; the misses were 45 to 53 in the runs before, and 54 to 58 after.
+Later runs, on a busier machine, had 18 to 24 false alarms, and a least notice of 83 to 256 s.
 
 ## A newcomer during a long repair
 
