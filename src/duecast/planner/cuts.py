@@ -66,10 +66,10 @@ def _cuts(planner: Planner, promise: Promise, free: Ints, chunks: Chunks) -> lis
 
 def must_cross_bytes(planner: Planner, promise: Promise, inside: frozenset[int]) -> int:
     """The least that any plan for this promise books into the set, from the first round that can still be booked."""
-    return _crossing_bytes(promise, _secured(planner, promise), inside)
+    return _crossing_bytes(promise, secured(planner, promise), inside)
 
 
-def _secured(planner: Planner, promise: Promise) -> Holdings:
+def secured(planner: Planner, promise: Promise) -> Holdings:
     """What each site holds, or is booked to get in a round that can no longer be changed."""
     holdings = planner.holdings[promise.dataset.id]
     if promise.plan.first_round < planner.first_round:
@@ -79,12 +79,12 @@ def _secured(planner: Planner, promise: Promise) -> Holdings:
     return holdings
 
 
-def _crossing_bytes(promise: Promise, secured: Holdings, inside: frozenset[int]) -> int:
+def _crossing_bytes(promise: Promise, held: Holdings, inside: frozenset[int]) -> int:
     if inside.isdisjoint(promise.plan.served):
         return 0
     there = 0
-    for site in secured.keys() & inside:
-        there |= secured[site]
+    for site in held.keys() & inside:
+        there |= held[site]
     return (promise.dataset.chunks - there.bit_count()) * promise.dataset.chunk_bytes
 
 
@@ -153,7 +153,7 @@ class Prover:
         ]:
             if not inside.isdisjoint(promise.plan.served):
                 if promise not in self._secured:
-                    self._secured[promise] = _secured(self._planner, promise)
+                    self._secured[promise] = secured(self._planner, promise)
                 if size_bytes := _crossing_bytes(promise, self._secured[promise], inside):
                     claims.append((promise, size_bytes))
         self._claims[inside] = max(known_round, last_round), claims

@@ -9,7 +9,7 @@ from duecast.planner.kernel import Floats, Ints, kernel
 from duecast.planner.planner import Planner
 from duecast.planner.plans import END, FIRST, LINK, ROUND, Plan, Promise, chunks_of
 from duecast.planner.repair import still_promised
-from duecast.planner.routing import EARLY, QUICK
+from duecast.planner.routing import QUICK
 from duecast.planner.timetable import free_bytes
 
 MOVES = 20
@@ -65,7 +65,12 @@ def _move(planner: Planner, promise: Promise) -> None:
 
 
 def _cost(planner: Planner, promise: Promise, plan: Plan, prices: Floats) -> float:
-    return _spend(plan.bookings, prices, promise.end_round, EARLY / (promise.end_round - planner.first_round))
+    return _spend(
+        plan.bookings,
+        prices,
+        promise.end_round,
+        planner.prices.for_earliness / (promise.end_round - planner.first_round),
+    )
 
 
 @kernel

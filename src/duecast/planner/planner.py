@@ -182,7 +182,7 @@ class Planner:
             self.timetable,
             window,
             self.tolls(promise, hopeful=hopeful),
-            self.prices.steepness,
+            self.prices,
             effort,
             self.allowance,
         )

@@ -16,6 +16,7 @@ SLOPE = 0.5
 TARGET, PACE, MOST_PRESSURE = 0.8, 0.03, 4.0
 """While a link's backlog stays above the target, its worth grows at this pace in every slot."""
 IN_TREES = 3.0
+EARLY = 6.0
 
 
 class Prices:
@@ -34,6 +35,14 @@ class Prices:
     def steepness(self) -> float:
         """A link's price grows with this power of how little it has free. When all links are scarce, no detour pays."""
         return 1 - self.congestion
+
+    @property
+    def for_earliness(self) -> float:
+        """A link costs this much more for each whole window that a stripe would sit early on it, in urgent copies' way.
+
+        Later room is mostly found by a detour, so this too fades as links fill.
+        """
+        return EARLY * self.steepness**3
 
     def learn(self, timetable: Timetable, promises: Collection[Promise], first_round: int) -> None:
         backlog = _backlog(timetable, promises, first_round)

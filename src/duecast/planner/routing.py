@@ -15,6 +15,7 @@ from duecast.planner.backbone import Backbone
 from duecast.planner.flows import short_site
 from duecast.planner.kernel import Bools, Floats, Ints, kernel
 from duecast.planner.plans import Holdings, as_flags
+from duecast.planner.prices import Prices
 from duecast.planner.rations import Allowance
 from duecast.planner.steiner import hops_from, steiner_tree
 from duecast.planner.stripes import book_late, carry, numbered, parents_in, room_on
@@ -37,8 +38,6 @@ QUICK = Effort(attempts=1, trees=16, bite=3, stripes=12)
 ROUGH = Effort(attempts=1, trees=40, bite=1.5, stripes=4, polish=False)
 THOROUGH = Effort(attempts=4, trees=100, bite=2, stripes=6)
 
-EARLY = 3.0
-"""A link costs this much more for each whole window that a stripe would sit early on it, in urgent copies' way."""
 CLOSE = 0.6
 """The share of the chunks that a second attempt must have placed to be worth another."""
 TOLL = 3.0
@@ -68,13 +67,13 @@ class Router:
         timetable: Timetable,
         window: Window,
         tolls: Floats,
-        steepness: float,
+        prices: Prices,
         effort: Effort,
         allowance: Allowance,
     ) -> None:
         """`tolls` multiplies each link's price. Infinity closes the link."""
         self._backbone, self._timetable, self._window, self._tolls = backbone, timetable, window, tolls
-        self._steepness, self._effort, self._allowance = steepness, effort, allowance
+        self._prices, self._effort, self._allowance = prices, effort, allowance
         self.trees = self.placed = 0
         """The trees that it has searched for, and the chunks that its last attempt placed."""
         self.in_the_way: list[int] = []
@@ -115,7 +114,9 @@ class Router:
         for trees in range(self._effort.trees):
             if (trees or not self._found) and self._is_cut_off(holders, wanted, left, thorough=trees > 0):
                 return False
-            tree = self._cheapest_tree(holders, wanted, detours * (1 + EARLY * early), shallow=failures > PATIENCE // 2)
+            tree = self._cheapest_tree(
+                holders, wanted, detours * (1 + self._prices.for_earliness * early), shallow=failures > PATIENCE // 2
+            )
             if not len(tree):
                 return False
             room, parents = room_on(self._window, tree, self._chunk_bytes), parents_in(graph, tree)
@@ -147,7 +148,7 @@ class Router:
 
     def _cheapest_tree(self, holders: Bools, wanted: Bools, detours: Floats, *, shallow: bool) -> Ints:
         graph, rounds = self._backbone.graph, self._window.end - self._window.first
-        prices = _prices(self._free, self._tolls, detours, self._steepness)
+        prices = _prices(self._free, self._tolls, detours, self._prices.steepness)
         hops = hops_from(graph, prices, holders)
         least = int(hops[wanted].max())
         if least > rounds or not self._allowance.lasts:
