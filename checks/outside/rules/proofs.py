@@ -64,10 +64,11 @@ def _flaw(facts: Facts, no: Ask, proof: Json) -> str | None:
 
 
 def _must_enter(view: Json, due: str, proof: Json) -> bool:
-    """The last round that can be booked ends less than two before the finish, less the time to land."""
-    landings_s = [_landing_s(view["dataset"], site) for site in sites(view) if site in proof["sites"]]
-    horizon_s = seconds(proof["end"]) + 2 * _ROUND_S + max(landings_s, default=-NEVER_S)
-    return view["source"] not in proof["sites"] and seconds(view[due]) <= horizon_s
+    """The last round that can be booked ends less than two before the finish, less the slowest landing."""
+    landing_s = max(_landing_s(view["dataset"], site) for site in sites(view))
+    horizon_s = seconds(proof["end"]) + 2 * _ROUND_S + landing_s
+    parted = view["source"] not in proof["sites"] and not sites(view).keys().isdisjoint(proof["sites"])
+    return parted and seconds(view[due]) <= horizon_s
 
 
 def _landing_s(dataset: Json, site: str) -> float:
