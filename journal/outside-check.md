@@ -4,7 +4,7 @@ The tests and the audit were written with the system. This check was written fro
 without reading the planner, the controller, the mover, the ledger or the audit.
 
 ```sh
-.venv/bin/python -m checks.outside --seed 1      # five phases, about 17 minutes and two cores; --phase picks some
+.venv/bin/python -m checks.outside --seed 1      # six phases, about 21 minutes and two cores; --phase picks some
 ```
 
 Nine sites, two of them relays, with 13 links, three controllers and three members, at 10 s slots. Users ask for about
@@ -175,3 +175,114 @@ A second review, of the judges and of the later changes. The five that it found 
 
 After the last fix (49c7248, the late heartbeat) all five phases were run once more with seed 21, at load averages of
 about 12 to 24, and every rule held.
+
+## The five loosened checks, and later changes: an independent check
+
+By someone who wrote none of the system. Each check was compared with its form before it was loosened, and was given
+planted violations of the kind that the loosening had let through.
+
+| Check | Now | Planted |
+|---|---|---|
+| `seems_down` | Gone. Stricter than at first: not even a crash closes a link. | A false proof with either end crashed, frozen or cut off: caught. |
+| `is_ailing` | Gone. As at first. | A false proof with a delay on a link of the cut: caught. |
+| `_lay_in_buffer` | Gone. As at first. | A chunk from a dead sender at a frozen receiver: caught. The mover now throws such a chunk away, even one whose hash has matched, and records nothing: only the kernel's counters see it cross twice. |
+| `whole_schedules` | Drops no line, and still adds what was received before a restart. | An overfull line for a wrong slot: caught. |
+| Half a slot in a failover | Gone. One second, as at first. | Obeyed after 1.5 s, with a controller cut off: caught. The second runs from the answer, which now waits for a mover to confirm, and no judge bounds that wait. |
+
+Two plants did pass, through holes as old as the audit: every claim of a proof got the whole allowance for unreported
+chunks, and a slot's later `scheduled` line hid an overfull earlier one. ab7473e closed both.
+
+| Change | As strict? |
+|---|---|
+| ce2f02a, the failover test waits for a busy link | **No.** The wait itself met the lower bound on load, so no link had to be busy during a fault. The old test was wrong too: its load stalls with the leader. e6a7ff6 adds a standing backlog, and demands a busy slot between the first fault and the last. |
+| d6a0621, a dead receiver's schedule is lowered for it | **Wider than its reason:** a receiver that froze for a second and never lowered its line passed. 441f7af narrowed it to one that is away until the slot ends, and the plant is caught. That case alone is looser than before, and there the old verdict was wrong: nobody asks for anything. |
+| 441f7af, a crash is dated by its signal | Yes. The date is read before the kill. |
+| f986e96, the stand-ins and the rig wait at every controller | Yes in what is asserted. It is easier than dialling after a failover, but it is what movers do. |
+| 1b4b3eb, a newcomer in a long repair | Stricter: the no remains, with seven times the damage and a second kind of fault. |
+| 6adc174, the seeded leader's queue | Yes. It follows the real one, and no limit changed. |
+| 57a6888, `elbow_room=0` for the cost of a hop; a burst of refusals on a longer path | Yes. The default has its own exact bounds, and the old burst no longer reaches the search that it counts. |
+| 7923b92, the shaper's test; cb329f5, publishing earlier | Stricter; and no request, deadline or fault moved. |
+
+A second pass, to b19e566, found no check loosened. Three changes needed thought:
+
+| Change | As strict? |
+|---|---|
+| f9e68f8, a chunk is dated when its hash matches | Yes. The date is true and earlier. The old case keeps an exact bound, and one is added. |
+| 1e73671, a restarted mover reports its saved orders | A change of behaviour. The test still pins the fence, and that nothing is deleted. |
+| 565901e, the dealing tests; c6ce1bc, a slot's end | Yes. The same exact assertions for two chunks instead of three; and one more case. |
+
+**Elbow room (57a6888).** Its proofs are not empty: they show that a cut would be promised more than 85%. They do not
+show that no plan within 90% exists. Two promises of the documents did break.
+
+- *"With `reserve = 0.45`, every link can lose 40% and no promise is touched."* At 23.7 chunks a round, 20 of 20 random
+  timetables were then overbooked, with 12 `will_miss`; with `elbow_room = 0`, none. On `steady`, 3 destinations were warned.
+- *"Every cut keeps the whole reserve."* Only a few cuts are asked. Trying all of them after each yes, on four backbones
+  of 3 to 6 sites, found one over 85% in 22 of 100 random runs, and up to the full 90%.
+
+Since ecafcbe the documents promise less instead: 10% of each link is certain, and the 40% loss needs `elbow_room = 0`.
+
+## Several movers, and proofs: an independent check
+
+The phase `crews` was written from the documents and the public interfaces. Six sites have two or three movers. Five
+lanes stop, kill and freeze them, the lead more often than not, at times all but one, and some while they publish. A third
+of the faults end just as the lease does. Controllers and members fail meanwhile, and rates are lowered. One mover is always
+left, so **no fault of a mover excuses anything.** Only the leaf's link is really lost. All the rules above apply, and these:
+
+| Promise | Evidence | Planted |
+|---|---|---|
+| A site with a mover left is never called down | events and refusals | such an event |
+| One mover leads; one that is gone is shown away; one that starts works within a second | the status, four times a second | two leads |
+| A site's movers together keep a link's rate between any two moments, to within two chunks | the kernel's counters | a third of a link lent twice for a second |
+| No verified chunk is fetched again | the movers' records | a second receipt |
+| The records leave out nothing | the kernel's counters | a fifth of the receipts removed |
+| A replica stays right, whoever wakes | SHA-256 again, 9 s or more after it landed | a wrong hash |
+| A publication ends, with the id that a lone mover gives the same tree | both answers | another id |
+| A `does_not_fit` has a proof that holds when all is worked out again | our own requests, declarations and receipts | a request made just small enough to fit |
+| No proof rests on a fault | declared failures, and the status | every link failed |
+
+```sh
+.venv/bin/python -m checks.outside --phase crews --seed 1      # about four minutes
+```
+
+Every run is listed. Each has 48 to 64 faults, and more than half of those of movers hit a site with a full link. Every planted
+violation was caught in every run. Other work shared the machine, which has 32 cores.
+
+| Version | Load average | Accepted, seeds 1 to 3 | Late with no excuse | Also broken: findings |
+|---|---|---|---|---|
+| before 84bc716 | 62 to 163 | 120, 121, 128 | 0, 0, 2 | 10 to 13, 16 to 18 |
+| dd849d1 | 33 to 111 | 129, 124, 111 | 0, 2, 6 | 12, 13, 17 |
+| d5007a1 | 27 to 149 | 115, 117, 99 | 7, 7, 5 | 15, 17, 19 |
+| d5007a1, stores in memory | 24 to 121 | 96, 95, 106 | 27, 26, 20 | 13, 16, 17, and one answer of just over 10 s |
+| 90a99fa, seeds 1 and 2 | 6 to 47 | 121, 123 | **0, 0** | **none** |
+| 90a99fa, seed 3 | 38 to 215 | 110 | 5 | 15 |
+
+The stores in memory were meant to take the shared disk out of it, and did far worse. Probably the three labs were
+starved of CPU; that was not proved. In no run was a replica wrong, a yes lost, a miss silent, or a tree given two ids.
+
+10. **Each change of lead looked like lost chunks,** which gave up destinations and made one 29 s late. Fixed.
+11. **A follower redirected strangers** to the lead instead of refusing them. Fixed in 84bc716.
+12. **A lead that woke after it was replaced ended a publication with a final 400.** Fixed in b3414a9.
+13. **A site was called down** when its new lead was slow to report. Made rarer, and now documented.
+14. **Movers that fail do cost promises at 10 s slots. Not fixed.** One frozen lead cost a full link 2.9 s, with a lease of
+    1 s. The documents now call that lost capacity; the check still does not, and **seed 3 has never passed.** Other
+    misses were landings of 838 files on a disk that others kept busy, at sites with one mover too. Slots of 5 minutes
+    were not tried.
+15. **A chunk that is verified but not yet durable when its mover freezes is fetched again. Not fixed.** 5 in the last nine
+    runs, of about 13,000 chunks each. Before f9e68f8 the records could not show it.
+16. **Bursts of up to 420 kB above the rate, within about a second,** on a very busy machine, and between lone movers too.
+17. **Proofs whose window was shorter than the documents said:** by the time to land small files, at the slowest
+    destination, even one outside the cut. That is now documented, and the rule follows it. It was the only flaw in 260
+    proofs. `duecast audit` knows no time to land, and would reject such a proof.
+18. **A leader that was deaf for 2.3 s called every site down.** Fixed in b7cdba5.
+19. While the disk stalled, three movers took over 10 s to obey SIGTERM, and movers that had woken were slow to be shown at work.
+
+**Where this check was wrong.**
+
+- It wanted a leader that we had made deaf to know that a mover had gone. 913f426 and 221088f mend that, and were reviewed.
+- The intruder followed the redirect of finding 11, to a lab address outside its namespace. It now follows none.
+- In the first run, answers seemed to take 11 s while a call into the lab held up the check itself. Those calls now run on threads.
+- Two alarms, once each, are probably its own, and the rules were left as they are: a proof whose cut was measured lower
+  only in the direction that leaves it; and 2.75 MB for 2.61 in a slot of which only 2 s were sampled, with 0.14 s of doubt.
+
+**Not checked:** a lead that loses its network or its store, since a site's movers share a host here; a real shared file
+system; buckets; and that an offer taken at once is accepted.
