@@ -1,6 +1,6 @@
 """The leader's CPU, memory, traffic and ledger writes against the number of sites.
 
-    python -m bench.growth --plot journal/growth.svg
+    python -m bench.growth --plot journal/growth.png
     python -m bench.growth --sites 1000 --traffic growing --due-hours 168 --kill
 
 Three real controllers and three etcd members, over TLS, with slots of 30 s. The requests have `thousand`'s full sizes,

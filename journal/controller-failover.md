@@ -16,33 +16,46 @@ the client asks again. No connection is ever rightly silent for long.
 ## What it takes
 
 `python -m bench.burst`: 50 requests over the 2 s after the fault, the worst wait at the client. Real controllers and
-etcd; stand-ins for the movers. One run each, on 32 shared cores at a load average of 25 to 60.
+etcd; stand-ins for the movers. One run each, on 32 shared cores at a load average of 25 to 100.
 
 | | Leader frozen | Leader killed |
 |---|---|---|
-| 40 sites, about 2,600 active | 3.8 s | 3.4 s |
-| 40 sites, 20,000 active | **12.7 s** | 8.3 s |
+| 40 sites, about 2,600 active, first version | 3.8 s | 3.4 s |
+| 40 sites, 20,000 active, first version | **12.7 s** | 8.3 s |
+| ... with the lobby, and turns of 10 ms for the replan | **10.7 s** | 8.8 s |
+| ... and sifting only the plans whose holdings changed (`3ad3adc`) | 6.2 s | 6.6 s |
+| 1,000 sites, first version | 8.7 to 10 s; two runs never finished | 3.5 to 4.0 s |
+| ... with the lobby, 500 active | 5.3 s | 5.5 s |
 
 - Two seconds of each are the lease.
-- **At 20,000 active the promise is missed.** Reading the ledger into a core took 3.4 to 4.1 s, and the first repair,
-  which newcomers wait for, another 2 to 4 s of work. The client says "unavailable" at 9.5 s, and the retry is answered.
-  Standbys follow the ledger's bytes but build no core; keeping one warm is the next step, and is not built.
+- Reading 20,000 promises into a core takes about 2.6 s of CPU. The first repair took 1.1 s more, to sift every plan
+  against holdings that had been deduced from that very plan; now it takes 0.1 s. That is less than the gain in the
+  table: the machine was also quieter in the last run.
+- Standbys follow the ledger's bytes but build no core. By these figures the promise ends at about 40,000 active, and a
+  warm core is what would come next.
 
-## With 1,000 sites the cost is TLS
+## With 1,000 sites the cost was TLS
 
-When the leader goes, every mover calls every controller, and each call is a handshake.
+When the leader went, every mover called every controller, and each call was a handshake of some milliseconds. Accepting
+16 connections a round, and holding a call for a moment, let the runs with stand-ins finish, and we thought it enough.
+With 1,000 real movers ([thousand.md](thousand.md)) a killed leader meant **42 s** without answers. The logs show a spiral:
 
-- The first run had 8.7 s frozen and 4.0 s killed. By the logs, the standby won only about 6 s after the freeze.
-- Two later runs, at a load average of 43 to 50, did not finish: one hung, and in one the leader stopped answering for
-  over 9.5 s with no fault injected. Their logs were not kept. The likely cause is that asyncio takes a whole backlog of
-  handshakes in one round of its loop. If that silences the heartbeats for 2 s, all movers hang up and call again.
-- So a controller now accepts 16 connections a round, and a standby holds a mover's call for a moment rather than turn
-  it away at once. With both, two runs finished. In one, by its logs, the frozen case took about 10 s. The other,
-  at a load average of 66, had 9.2 s frozen and 3.5 s killed, and a burst at 396 ms p99 with 100 active. The two
-  changes were not measured apart, and no gain in time is claimed.
+1. The standbys were so busy that two leases ran out before they could be used.
+2. Movers whose calls waited in the backlog called again through their neighbours, with more handshakes.
+3. The new leader called the sites down that were still in the backlog. Users and standbys waited in the same backlog,
+   so it concluded that nobody could reach it, and resigned. That hung up on every mover.
 
-The leader used 31 to 52% of a core and about 900 MiB there. **A frozen leader with 1,000 sites is marginal**, and needs
-measuring on machines of its own.
+| Option | |
+|---|---|
+| Spread the calls out | 1,000 handshakes are seconds of CPU however they are spread, and answers wait for the last site. Not built. |
+| Resume TLS sessions | asyncio's client cannot. Not built. |
+| **Stay connected to every controller** (`lobby.py`) | 5.7 s in the same run, and 3.5 s with the changes below. It costs each standby 1,000 idle connections. |
+
+- A new leader *invites* the movers that wait. So nobody has to guess whether the old one is frozen or slow, and a mover
+  no longer hangs up after 2 s of silence. It takes a detour only if the kernel shows that its reports go
+  unacknowledged. Otherwise every stall of the leader would end in a thousand handshakes.
+- A relay that died just before the leader kept all answers waiting for 3 s more. Once nine sites in ten have reported,
+  the rest now get a second. The price: a mover that is paused just then is called down sooner.
 
 ## A leader that only the ledger can reach
 
@@ -67,3 +80,7 @@ the killed-leader test lost a request, and the cut-off-leader test got a yes.
 The first version of that test failed once, with four yeses where it demands six and no promise broken: it armed each
 fault as soon as there was a leader, so a term could end before the load got a request through. It now waits for a yes
 in every term before the next fault, and still demands six.
+
+It also demanded that some link carried half a slot's bytes. But its load stalls with the leader, so six failovers in a
+row can leave each slot one dataset of 0.4: it did so in one of ten runs of the code before the lobby. Waiting for a busy
+link before the faults (`ce2f02a`) was too lenient. It now keeps a backlog, and wants the busy slot between the faults.
