@@ -26,7 +26,8 @@ Simulated, seed 1, in on-time destination-PB:
 | [prices.md](prices.md) | What a link costs; moving stripes; congestion prices |
 | [making-room.md](making-room.md) | Moving other promises before saying no, against an exact solve |
 | [effort.md](effort.md) | How hard to look, and why less can land more |
-| [refusals.md](refusals.md) | Proving a no, and why it mostly fails on `steady` |
+| [refusals.md](refusals.md) | Proving a no, and why it at first failed on `steady` |
+| [elbow-room.md](elbow-room.md) | Letting the cuts decide, and lending a third of the reserve for packing |
 | [reserve.md](reserve.md) | The reserve, sites that are down, and what to give up |
 | [peers.md](peers.md) | Amoeba, DCCast, DDCCast and DaRTree, side by side |
 

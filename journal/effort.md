@@ -49,3 +49,13 @@ them took four fifths of a simulation's time.
 **Offers** are searched roughly, and the later deadline is within about a tenth of the earliest that the search can
 reach; `--asap` goes to 2%. A search need not find the same plan twice, so an offer's plan is remembered, starts one
 round later than it could, and is put to the checker when the offer is taken.
+
+## On a thousand sites
+
+The limits above counted trees, and a tree on 1,000 sites costs 25 times what it does on 40. With deadlines of minutes, one
+refusal there held the leader's thread for up to 11 s (busy machine), which is longer than a site may be silent. Now the
+long search and the refining of an offer each have an allowance of work, in which a tree costs as much as the backbone has
+links. The same refusals take 0.3 to 0.7 s. The price is that on such a backbone the long search does little.
+
+Offers also use trees without local search. On 24 refusals from `overload`, the search for a later deadline took 10 ms
+instead of 18, and found deadlines as early (1.90 times the wait that was asked for, against 1.92).

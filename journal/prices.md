@@ -66,9 +66,22 @@ is only noise: the fill was rewritten in between, and learned to spread a lone c
 Steep prices for the moves alone, and a search of 10 trees instead of 16, changed
 nothing that could be told from noise.
 
-**`overload` stays at 737 to 750 PB, short of the 760 that was asked for.** The links into the worst-connected sites carry
-97 to 99% necessary traffic, so what is left to gain is in the choice of requests, which by default is not ours to make.
-We did not build the other candidate, a linear programme over trees in the background.
+**`overload` stayed at 737 to 750 PB, short of the 760 that was asked for.** The links into the worst-connected sites carry
+97 to 99% necessary traffic, so what was left to gain was in the choice of requests: see [elbow-room.md](elbow-room.md).
+
+Plans now take their turn by *regret*: what they pay, less the least that their destinations could cost, times the time
+since their last turn. All their chunks are routed again, not only the largest group. Accepted PB in 36 hours:
+
+| Moves in a slot | Seed 1 | Seed 2 |
+|---|---|---|
+| about 5, most through relays first | 446.9 | 424.9 |
+| about 28, the same | 454.9 | 434.2 |
+| about 19, by regret | 456.4 | 437.0 |
+| ... and all their chunks | 459.5 | 438.4 |
+
+**The wrong guess was that this 3% would last.** Over the whole 72 hours, with no elbow room, it landed 739.7 PB. Tighter
+packing lets the backlog grow once, and then the full cuts set the pace as before. Half of a run is a poor measure of the
+whole, and the tables above share that flaw. We kept about nine moves in a slot, for the later room that they find.
 
 ## Congestion prices, as a policy
 

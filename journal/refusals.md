@@ -1,7 +1,7 @@
 # Proving a no
 
-**The target:** half of the refusals on `steady` carry a proof. **Reached: 8 of 939, under 1%.** On `urgent` it is a
-quarter. This is how we found out why.
+**The target:** half of the refusals on `steady` carry a proof. **The first planner reached 8 of 939.** This is how we
+found out why. What we then did about it is in [elbow-room.md](elbow-room.md).
 
 **The proof** is a cut: a set of sites, and a time by which more must enter it than its links can be booked for. What
 must enter is the newcomer, and for each earlier promise that is due by then, the chunks that no site inside holds. No
@@ -13,7 +13,7 @@ into hel, osl, sto and waw at hour 25, 3,810 had to cross.
 
 **The real reason is that most of these refusals are not provable, because they are not necessary.** Call the *gap*
 what the cut could still take if all promises were packed as tightly as their deadlines allow. In the first 42 hours
-(`python -m bench.proof_gap steady.json`, at 3a5bed5):
+(at 3a5bed5, with a script that was last in 8572d28):
 
 | | Accepted PB | Refusals | With a full cut | Gap in TB, p10 / p50 / p90 | Their size in TB | Proved |
 |---|---|---|---|---|---|---|
@@ -31,10 +31,10 @@ at all: there is room, but only in the next round or two, which a newcomer sever
 3. Negotiation ([making-room.md](making-room.md)), which leaves 0.3% of needless refusals on small backbones. It is far
    too slow for windows of hours on 40 sites.
 
-**Why we stopped.** Closing the gap would add 100 TB to the cut's backlog once, about 1 PB in 529. The cut runs full all
+**Why we stopped there.** Closing the gap would add 100 TB to the cut's backlog once, about 1 PB in 529. The cut runs full all
 the time, so each request let in takes the place of a later one. The gain would be in fairness to urgent copies and in
 better explanations, not in volume. Even with no gap, we estimate that the hops inside the cut leave one or two rounds of
 its capacity, 6 to 12 TB, that a cut which ignores time cannot rule out, and that is more than most refusals need.
 
-**What it would take:** a linear programme over the cut's links and the promises that cross it, whose dual is a proof
-in the time-expanded network. Until then a refusal without a proof says "no plan was found", and still names the links.
+**We thought that it would take** a linear programme whose dual is a proof in the time-expanded network. That was wrong:
+when we built the programme, its dual was the same single cut.

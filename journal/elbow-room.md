@@ -1,0 +1,92 @@
+# Elbow room: let the cuts decide
+
+**The problem.** Two targets were missed. Under 1% of `steady`'s refusals had a proof, where half should, and `overload`
+landed 737 PB, where 760 was asked for.
+
+## What the best packing would do
+
+We expected that the refusals had some subtle cause, several cuts at once, which a linear programme would find and its
+dual would prove. So we built one over trees (`python -m bench.repack steady.json`). It repacks all 1,000 promises in 1 to
+6 s. At 20 refusals in hours 18 to 40, it could fit 42 to 210 TB of a request whose size was 2 to 51. In 19 of them the dual
+was one plain cut, the 8 links into hel, osl, sto and waw, and in the other the 4 links into sto. On `overload` it was the
+links into one site, with 130 to 440 TB to spare.
+
+So the proofs were of the right kind, and the refusals were needless. The timetable lost 4 to 5% of a full cut to packing:
+a promise that is due late sits early on one link, because that link was full later on when it was booked.
+
+## Packing better was not enough
+
+The *gap* is what the cut could take by its sums, less what the timetable has free. On two moments of `steady`:
+
+| | Gap, TB | CPU |
+|---|---|---|
+| As booked | 82, 56 | |
+| Every promise on the cut booked again, the last due first, with a price on sitting early; three passes | 45, 46 | 1.5 s |
+| ... with that price 17 times as high | 41, 45 | 1.5 s |
+| ... and finer stripes | 42, 45 | 3.5 s |
+
+The typical refusal needs 7 TB. Some of the gap is hops, which no packing removes. Thirty such moves in every slot of a run
+proved 1 refusal in 180. We did not try to turn the programme's solution into bookings: it counts no hops, so it would not fit.
+
+## The choice
+
+Stop asking the packing to be perfect. The reserve has two jobs: to leave a bottleneck room for a fault, and to leave movers
+slack in each round. Only the first needs all 15 points, and it is a sum over the cut.
+
+1. **The cuts are asked first.** If one shows that the promises and the newcomer exceed 85% by some deadline, the answer is
+   no, with that proof, even if the gaps in the timetable would have held it.
+2. Otherwise the search runs within 85%, as before. If it fails, it runs again with **elbow room**: up to 90% in any round.
+3. A link costs more the earlier a stripe would sit on it, so less elbow room is needed.
+
+**This is a trade, and not only a better search.** What is certain for a link in a round is now 10%, not 15%. A proof shows
+that a request does not fit within 85%, while plans may go to 90%. The peers and the exact solve are held to 85%. So
+the table at the end has the figures without it too, and `elbow_room = 0` brings the old guarantee back.
+
+The first 36 hours of `steady`, lending to everyone:
+
+| | Refusals with a proof |
+|---|---|
+| Elbow room of 5 points | 66% |
+| ... of 8 | 99.7% |
+| 5, and a price on earliness | 91% |
+| ... and 15 more moves in every slot, for 60% more CPU | 96 to 100% |
+
+We kept 5 points, since movers need the rest. Moves that set in only after a refusal without a proof gave 74% against 73%
+over a whole run, and were dropped.
+
+## Who gets it
+
+Lent to everyone, it added little to `overload`. Room at a full cut goes to the first request that fits, and that is
+mostly one with few destinations, which crosses few other full cuts. Elbow room is a loan, so we may choose who gets it.
+Whole runs, accepted PB, with 5 to 19 moves in a slot. A change that should not matter moves these by 1%.
+
+| Lent to | Seed 1 | Seed 2 | `steady`, and its proofs |
+|---|---|---|---|
+| nobody | 740 | | |
+| everyone | 757 | 746 | 529, 73% |
+| those that pass the congestion price | 747 | 738 | 531, 75% |
+| ... at 1.6 and 2.5 times that price | 749, 746 | | |
+| those with at most 0.04 relays for each destination, over the mean backlog | 773 | 768 | |
+| the half that sends least through relays on congested links | 774 | 768 | 534, 52% |
+| **the thriftiest, and fewer as the backlog grows** | **766** | **770** | **536, 66%** |
+
+The congestion price was the obvious test, and the wrong one. With the policy off, its prices climb until they mean little, and
+it then favours small copies that avoid the bottlenecks, which need no loan. Of the three that work, the last has no
+constant that depends on the backbone or the traffic. It is a mild policy all the same, and small copies pay for it: under
+`overload` 53% of those under 10 TB land, where 57% did.
+
+A fixed price on earliness cost the congestion-price policy 1 to 2% (819 to 823 PB), since later room is found by detours.
+It now fades as the backlog grows (834).
+
+## What an independent check found
+
+- Our first description said that *every* cut keeps its 15%. Trying all cuts of small backbones, 22 of 100 runs ended with one
+  above 85%: the narrowest cut had hidden it. We now look behind the narrowest, which leaves 7 of 100, and the documents say
+  what is certain.
+- With `reserve = 0.45`, a 40% loss on all links warned three destinations. That setting now needs `elbow_room = 0`.
+
+`--asap` gets no elbow room. Its plan is tight on all its links at once, and that is where movers need their slack.
+
+## The result
+
+RESULT
