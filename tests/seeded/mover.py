@@ -1,4 +1,4 @@
-"""Imitates a mover's shell (duecast.mover.daemon and what it starts) around the real MoverCore."""
+"""Imitates a mover's shell (duecast.mover.mover and what it starts) around the real MoverCore."""
 
 from dataclasses import dataclass, field
 from functools import partial
