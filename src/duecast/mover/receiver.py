@@ -46,7 +46,10 @@ class Receiver:
             self.hang_up()
 
     def hang_up(self) -> None:
-        self._choice.failed(self._mover, time.monotonic(), hung=True)
+        """Only silence is held against the neighbour's mover. A connection also crawls when this one is busy."""
+        inlet, now_s = self._core.intake.inlets[self._neighbour], time.monotonic()
+        if now_s - inlet.heard_s > inlet.patience_s:
+            self._choice.failed(self._mover, now_s, hung=True)
         self._moving_on = True
         self._hung_up.set()
 

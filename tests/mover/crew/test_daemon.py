@@ -10,7 +10,10 @@ import pytest
 from aiohttp import ClientSession, WSServerHandshakeError
 
 from duecast.mover.core.crew.messages import Hash
+from duecast.mover.core.inlet import Inlet
 from duecast.mover.crew.stores import FollowerStore
+from duecast.mover.dialer import Dialer
+from duecast.mover.link import Link
 from duecast.mover.store.disk import open_store
 from duecast.net import tls
 from tests.mover.rig import CHUNK_BYTES, Rig, free_port, until
@@ -151,3 +154,19 @@ async def test_a_lead_that_has_been_replaced_and_does_not_know_it_yet_gives_no_f
     door.rename(door.with_name("door@99"))
     assert (await rig.call("b", "/v1/publish", {"site": "b", "path": str(rig.data)}))[0] == 503
     assert (await rig.call("b", f"/v1/verify/{dataset.id}"))[0] == 503
+
+
+async def test_a_connection_that_only_crawls_is_made_again_to_the_same_mover(
+    rig: Rig, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    async def note(dialer: Dialer, name: str, mover: str, patience_s: float) -> Link:
+        called.append((dialer.mover, mover))
+        return await link(dialer, name, mover, patience_s)
+
+    called, link, crawls = list[tuple[str, str]](), Dialer.link, iter([True, True])
+    await rig.order("c", await rig.publish_noise("b", 10_000_000), "b", rate_bps=10**7)
+    await until(lambda: len(rig.recorded("c", "transfer")) > 10)
+    monkeypatch.setattr(Dialer, "link", note)
+    monkeypatch.setattr(Inlet, "look_into_slowness", lambda *_: next(crawls, False))
+    await until(lambda: len([mover for caller, mover in called if caller == "c"]) == 2)
+    assert len({mover for caller, mover in called if caller == "c"}) == 1

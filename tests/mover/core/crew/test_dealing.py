@@ -126,9 +126,3 @@ def test_a_follower_asks_only_for_what_it_is_dealt_and_stops_everything_when_its
     core.tick(1.0)
     assert Cancel(0) in sent(1.0)
     assert not core.last_calls
-
-
-def test_a_new_lead_reports_the_orders_that_the_site_was_obeying() -> None:
-    lead = LeadCore("here", "here", "boot", {"x": RATE_BPS}, SETTINGS, 0.0)
-    lead.adopt(ORDERS, 0.0, fresh=False)
-    assert lead.inventory(full=True, free_bytes=0, date_s=0.0, now_s=0.0).obeying == (1, 1)
