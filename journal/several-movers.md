@@ -50,6 +50,7 @@ The worse runs, all of eight against one:
 | | Times one | |
 |---|---|---|
 | The first version, with 9 to 29 cores busy | 4.2, 5.8, 4.4 | A single run before these had said 6.7, because its one mover was the slow one. |
+| The last version, with 16 to 26 cores busy, so that 16 were not free | 4.4, 5.2, 6.4 | Two carried 1.7, 1.7, 1.6 times, and four 3.4, 3.3, 3.6. |
 | 256 MB chunks, which wait in a file, as production's 1 GB do | **5.7, 4.0** | **Missed.** A receiver then does 390 to 470 MB in a CPU-second, against 660 to 760 alone. |
 | The dataset is one file | **1.8, 1.8** | About 1 GB/s in all. We take it to be the kernel's lock on one inode, which separate machines would not share. Not confirmed. |
 
@@ -63,24 +64,27 @@ What changed after the first version:
 - **Two receivers used one sender.** The sign was that two carried exactly what one sender does in a CPU-second. A mover that was
   called before it had started was avoided for two `silence_s`, even after it had joined. Mending that was not enough: a
   connection that is renewed because it crawls, as any does far below its declared rate, was held against the sender too.
-  That last fix came after the table above.
+  That last fix came after the first table.
 
 ## Faults
 
 `python -m bench.crew_faults`: sites with 1, 2, 3 and 4 movers, every link busy both ways, and 55 to 75 overlapping kills and
-freezes in two minutes, a third of them of a lead. The load on the machine was 50 to 85.
+freezes in two minutes, a third of them of a lead. The load on the machine was 25 to 85, unless more is stated. A seed fixes the draws, not the timing.
 
 | | Late | Wrong | Chunks fetched again | Links reported dead | Furthest ahead of a rate |
 |---|---|---|---|---|---|
 | No faults | 0 of 117 | 0 | 0 of 7,605 | 0 | 0.09 s |
 | First version, four runs | 2 of 447, and 5 `will_miss` | 0 | 0 of 29,055 | up to 4 a run | 0.08 s |
 | After the next two fixes, three runs | 0 of 315, no `will_miss` | 0 | 0 of 20,475 | 0, 0 and 4 | 0.10 s |
-FINAL
+| The same three seeds again, at a load of up to 200 | **4 of 345**, and 7 `will_miss` | 0 | 1 of 22,425 | in two runs | 0.15 s |
+| After the third fix | 0 of 342, no `will_miss` | 0 | 0 of 22,230 | 0 | 0.10 s |
 
 - A new lead said, as any mover did after a start, that it obeyed no orders. The controller then counts its partial chunks as
   lost for a moment, and gave up promises for that. It now owns the saved orders.
 - During a change of lead every mover refuses for a moment, so a neighbour went back to the frozen one and waited for it until the
-  link counted as dead. It now tells a refusal from a hang. A second fault within the change can still do this.
+  link counted as dead. It now tells a refusal from a hang.
+- A second fault within a change still made the link count as dead, and it then took 4 to 10 s to be probed back up. So a
+  neighbour that has several movers now gets twice the silence. A link from it that is really dead is reported that much later.
 
 A fault is not free. On one full link between two crews of three, at a load of up to 190, two runs of each:
 
@@ -90,7 +94,7 @@ A fault is not free. On one full link between two crews of three, at a load of u
 | The lead | 1.4 to 1.8 | 1.1 to 1.9 |
 
 The lease is 1 s there, and a round 2.5 s. We first wrote that no promise is touched. The outside check's `crews` phase, which
-books links full and excuses no fault of a mover, **still finds late copies** after changes of lead, in two seeds of three. At
+books links full and excuses no fault of a mover, **still found late copies** after changes of lead, in two seeds of three (before the third fix). At
 slots of 5 minutes the same two leases are a tenth of a round, but that has not been run. Followers could go on fetching and
 serving through a change if their loans outlived the lead. Then a successor would have to learn of those loans, or wait for
 them, and we chose the rule that is easy to check: nothing outlasts the lead's own lease.

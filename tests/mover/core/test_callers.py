@@ -1,5 +1,7 @@
 from duecast.mover.core.callers import Callers, Choice
-from tests.mover.core.story import SETTINGS
+from duecast.mover.core.instructions import HangUp
+from duecast.mover.protocol import Pong
+from tests.mover.core.story import SETTINGS, Story, fetch, pull
 
 
 def test_a_caller_that_has_frozen_leaves_its_part_of_the_link_to_the_others() -> None:
@@ -33,3 +35,15 @@ def test_one_that_was_called_before_it_had_started_is_used_as_soon_as_it_has_joi
     assert {choice.would_move("p", "pq", rank, 0.2) for rank in (0, 1)} == {False, True}
     choice.failed("q", 0.3, hung=False)
     assert {choice.would_move("p", "pq", rank, 0.4) for rank in (0, 1)} == {False}
+
+
+def test_a_silent_neighbour_with_several_movers_is_called_again_sooner_and_reported_later() -> None:
+    story = Story()
+    story.order(pull("x", fetch()))
+    story.core.intake.ponged("x", Pong(0.0, 0.0, 0.0, ("x", "x.2")), 0.0)
+    story.wait(1.5, alive="")
+    assert story.take(HangUp) == [HangUp("x")]
+    story.wait(3, alive="")
+    assert story.inventory().measured_bps == {}
+    story.wait(1, alive="")
+    assert story.inventory().measured_bps == {"x": 0}

@@ -31,8 +31,8 @@ class Inlet:
         self.rate_bps = 0
         self.parts = 1
         """So many of the site's movers fetch over the link. `pull` and `rate_bps` are one part."""
-        self.patience_s = settings.silence_s
-        """How long it may be silent before another connection is made."""
+        self.patience_s = self._dead_s = settings.silence_s
+        """How long it may be silent before another connection is made, and before it is reported as dead."""
         self.heard_s = self.fed_s = self.needed_since_s = now_s
         self.claims: dict[int, Claim] = {}
         self.slot_bytes = 0
@@ -120,8 +120,9 @@ class Inlet:
     def pong(self, pong: Pong, now_s: float) -> None:
         """A ping that queued behind this link's own data must not widen the window, which would lengthen the queue."""
         round_trip_s = max(0.0, min(now_s - pong.ping_s, self._timing.stall_s))
-        # Another of the neighbour's movers must answer before the link would be reported as dead.
-        self.patience_s = self._settings.silence_s / (2 if len(pong.movers) > 1 else 1)
+        # Of several movers another is called sooner, and they get the time to change their lead twice.
+        factor = 2 if pong.movers else 1
+        self.patience_s, self._dead_s = self._settings.silence_s / factor, self._settings.silence_s * factor
         self.lag_s = min(pong.lag_s, self._timing.most_lag_s)
         if pong.ping_s in self._quiet_pings_s:
             self.round_trip_s = round_trip_s
@@ -172,7 +173,7 @@ class Inlet:
 
     def take_measurement(self, now_s: float) -> int | None:
         probed_bps, self._probed_bps = self._probed_bps, None
-        if self.silent_s(now_s) > self._settings.silence_s:
+        if self.silent_s(now_s) > self._dead_s:
             return 0
         if probed_bps is not None and self.probing:
             return probed_bps
