@@ -2,7 +2,7 @@
 
     .venv/bin/python PATH/TO/bench/versions.py     # from the top of the checkout that is to be measured
 
-It uses that checkout's code and benchmarks. Two simulations run beside the rest, so it wants a machine with many cores.
+It uses that checkout's code and benchmarks. Most of it runs at once, so it wants a machine with many cores.
 """
 
 import asyncio
@@ -15,7 +15,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from tempfile import TemporaryDirectory, TemporaryFile
 
-DAY_S, SIZE_MB = 86400, 2000
+FIRST_S, SIZE_MB = 2 * 3600, 2000
 
 
 def run(*arguments: object) -> str:
@@ -23,13 +23,13 @@ def run(*arguments: object) -> str:
 
 
 def simulation(path: Path) -> None:
-    """The requests of the first day."""
+    """The requests of the first two hours."""
     from duecast.controller.core import warm_up
     from duecast.model.scenario import parse_scenario
     from duecast.simulator.summary import simulate
 
     whole = json.loads(path.read_text())
-    whole["requests"] = [request for request in whole["requests"] if request["at_s"] < DAY_S]
+    whole["requests"] = [request for request in whole["requests"] if request["at_s"] < FIRST_S]
     warm_up()
     start_s = time.process_time()
     summary, _ = simulate(parse_scenario(json.dumps(whole).encode()))
@@ -59,15 +59,16 @@ def unshaped(folder: Path) -> None:
 
 
 def main(folder: Path) -> None:
-    run("bench/scenarios.py", folder, "steady", "overload")
+    run("bench/scenarios.py", folder, "rehearsal", "overload")
     run("-c", "from duecast.controller.core import warm_up; warm_up()")
     print(run(__file__, "unshaped"), end="")
     with ThreadPoolExecutor() as pool:
-        simulations = [pool.submit(run, __file__, folder / f"{name}.json") for name in ("steady", "overload")]
-        print(run("-m", "bench.movers", "mesh", 9), end="")
-        lines = run("-m", "bench.burst").splitlines()
+        simulations = [pool.submit(run, __file__, folder / f"{name}.json") for name in ("rehearsal", "overload")]
+        mesh = pool.submit(run, "-m", "bench.movers", "mesh", 9)
+        lines = run("-m", "bench.burst", "--active", 1000, "--burst", 250, "--over-s", 10).splitlines()
         print(*(line for line in lines if line.startswith(("burst", "  leader", "freeze", "kill"))), sep="\n")
-        print(*(each.result() for each in simulations), sep="", end="")
+        for each in mesh, *simulations:
+            print(each.result(), end="")
 
 
 if __name__ == "__main__":

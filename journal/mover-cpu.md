@@ -16,7 +16,8 @@ On a quiet machine (32 cores, AMD EPYC), the two versions in turn, three runs ea
 | ... of rclone over S3 with its MD5 | 179, 185, 196% | 213, 209, 223% |
 | Bare Python: a blocking TLS socket, one hash at each end, the syncs | 310, 353, 343 | 368, 316, 316 |
 
-On the busy machine (Intel Xeon) on which we work, the old version had only 55 to 62%, at loads of 46 to 65.
+So on that machine the old version met the target already. On the busy one (Intel Xeon, loads of 50 to 125), where we had
+missed it, the same comparison gave 61, 57 and 54% for the old version, and **81, 85 and 71%** for the new (`9da55d4`).
 
 Neither mover took more than 142 MiB. For the largest datasets, see [huge-datasets.md](huge-datasets.md).
 
