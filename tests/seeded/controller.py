@@ -56,6 +56,7 @@ class Leader(Process):
         self.lines: dict[str, End] = {}
         self._questions: list[Question] = []
         self._replies: list[Action] = []
+        self._held: list[Action] = []
         self._stepping = self._committing = self._touched = False
         self._step_s = world.rng.choice((0.0002, 0.002, 0.01))
         world.tell("leader", f"of term {self.term}")
@@ -108,10 +109,11 @@ class Leader(Process):
     def _answer(self) -> None:
         questions, self._questions = self._questions, []
         for question in questions:
-            held = question.needs_room and not self.core.takes_newcomers(self.world.date_s)
+            held = self.core.undecided or (question.needs_room and not self.core.takes_newcomers(self.world.date_s))
             if held and self.world.now_s < question.asked_s + timing.SETTLE_S:
                 self._questions.append(question)
                 continue
+            self.core.decide_inherited(self.world.date_s)
             self._replies.append(partial(question.reply, question.decide(self.core, self.world.date_s)))
 
     # The shell's one rule: drain, commit, and only then release.
@@ -144,14 +146,15 @@ class Leader(Process):
             self.world.tell("deposed", f"in term {self.term}")
             self.kill()
             return
-        for reply in replies:
-            reply()
-        self._checker.published(output.events, self.core)
+        releases: list[Action] = [*replies, partial(self._checker.published, output.events, self.core)]
+        due, self._held = (self._held, releases) if output.unsaid else (self._held + releases, [])
+        for release in due:
+            release()
         for orders in output.orders.values():
             self.do(partial(self._send, orders))
-        self._committing = self._touched
-        if self._touched:
-            self.after(0.0 if self._replies else GATHER_S, self._commit)
+        self._committing = self._touched or output.unsaid
+        if self._committing:
+            self.after(0.0 if self._replies or output.unsaid else GATHER_S, self._commit)
 
     def _send(self, orders: Orders) -> None:
         """Even after it was deposed: a leader may freeze between looking at its lease and sending."""

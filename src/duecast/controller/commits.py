@@ -1,18 +1,22 @@
 """The shell's one rule: drain, commit, and only then release the answers, the events and the orders.
 
 One commit is under way at a time, and takes along whatever was decided during the one before (group commit).
+A yes that is due soon is said only after a second commit (see core/unsaid.py), which is simply the next one.
 """
 
 import asyncio
+import math
 import time
 from collections.abc import Callable, Mapping
 from contextlib import suppress
+from functools import partial
 
 from duecast.controller import crash_points
 from duecast.controller.clock import ClusterClock
 from duecast.controller.core import Core
 from duecast.controller.metrics import Metrics
 from duecast.ledger import Term
+from duecast.model.events import Event
 from duecast.model.orders import Orders
 
 GATHER_S = 0.02
@@ -27,17 +31,24 @@ class Commits:
     ) -> None:
         self._term, self._clock, self._metrics, self._send = term, clock, metrics, send
         self._releases: list[Callable[[], None]] = []
+        self._held: list[Callable[[], None]] = []
+        """The releases of the last commit, if it left a yes unsaid."""
         self._own_changes: dict[str, bytes | None] = {}
         self._touched, self._awaited, self._news = asyncio.Event(), asyncio.Event(), asyncio.Event()
         self._replanned = self._stopped = False
         self._slowest_s = self._slowest_at_s = 0.0
+        self._held_at_s = -math.inf
         self.first_event = self.newest_event = 0
-        """The numbers of those saved in this term."""
+        """The numbers of those released in this term."""
 
     @property
     def delay_s(self) -> float:
-        """How long news may take to get out just now: it waits for the commit under way, and then for its own."""
-        return 2 * self._slowest_s if time.monotonic() - self._slowest_at_s < RECENT_S else 0.0
+        """How long news may take to get out just now: the commit under way, its own, and one more beside a yes."""
+        return (3 if time.monotonic() - self._held_at_s < RECENT_S else 2) * self._commit_s
+
+    @property
+    def _commit_s(self) -> float:
+        return self._slowest_s if time.monotonic() - self._slowest_at_s < RECENT_S else 0.0
 
     def touch(self, *, replanned: bool = False) -> None:
         """The core may have something to drain."""
@@ -86,19 +97,28 @@ class Commits:
             await self._term.commit(changes)
             took_s = time.monotonic() - began_s
             self._metrics.committed(took_s, sum(len(value or b"") for value in changes.values()))
-            if 2 * took_s > self.delay_s:
+            if took_s > self._commit_s:
                 self._slowest_s, self._slowest_at_s = took_s, began_s + took_s
         _reach(("orders-saved", ordering), ("answer-saved", answering))
         if not self._term.holds():  # without this, a woken ex-leader would answer reads from its old state
             await self._term.commit({})
 
-        for release in releases:
-            release()
         self._send(output.orders)
-        if output.events:
-            self._metrics.happened(output.events)
-            self.first_event = self.first_event or output.events[0].number
-            self.newest_event = output.events[-1].number
+        releases.append(partial(self._announce, output.events))
+        due, self._held = (self._held, releases) if output.unsaid else (self._held + releases, [])
+        for release in due:
+            release()
+        if output.unsaid:
+            self._held_at_s = time.monotonic()
+            self._awaited.set()
+            self.touch()
+            await asyncio.sleep(0)  # the orders leave before the commit that vouches for them
+
+    def _announce(self, events: list[Event]) -> None:
+        if events:
+            self._metrics.happened(events)
+            self.first_event = self.first_event or events[0].number
+            self.newest_event = events[-1].number
             self._news.set()
             self._news = asyncio.Event()
 

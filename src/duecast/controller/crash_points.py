@@ -16,7 +16,7 @@ CrashPoint = Literal[
     "orders-saved",  # ... they are saved, and no order has gone out
     "orders-half-sent",  # some movers have new orders, and others have not
     "answer-decided",  # a request is answered in memory only
-    "answer-saved",  # ... it is saved, and the caller has not been told
+    "answer-saved",  # ... its first commit is done, and neither its orders nor the answer have gone out
 ]
 
 _FILE = os.environ.get("DUECAST_CRASH_FILE")

@@ -107,7 +107,8 @@ class Decider:
     async def _take_turns(self, core: Core) -> None:
         rested_s = time.monotonic()
         while True:
-            if (popped := self._queue.pop(partial(_ready, core.takes_newcomers(self._clock.now_s())))) is None:
+            ready = partial(_ready, not core.undecided, core.takes_newcomers(self._clock.now_s()))
+            if (popped := self._queue.pop(ready)) is None:
                 self._wake.clear()
                 await self._wake.wait()
                 rested_s = time.monotonic()
@@ -131,6 +132,7 @@ class Decider:
         if time.monotonic() - turn.asked_s > timing.QUEUE_S:
             _release(turn, Busy("this token asks more than its share of the controller can answer"))
             return
+        core.decide_inherited(self._clock.now_s())
         try:
             outcome = turn.decide(core, self._clock.now_s())
         except DuecastError as error:
@@ -176,8 +178,10 @@ class Decider:
         )
 
 
-def _ready(room: bool, turn: _Turn | None) -> bool:
-    return turn is None or not turn.needs_room or room or time.monotonic() - turn.asked_s > timing.SETTLE_S
+def _ready(decided: bool, room: bool, turn: _Turn | None) -> bool:
+    if turn is None or (decided and (room or not turn.needs_room)):
+        return True
+    return time.monotonic() - turn.asked_s > timing.SETTLE_S
 
 
 def _release(turn: _Turn, outcome: object) -> None:

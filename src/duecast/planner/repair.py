@@ -14,7 +14,7 @@ tried again in every replan, smallest promise first.
 Both functions yield after each promise. At every yield each plan has passed the checker for the destinations it serves.
 """
 
-from collections.abc import Generator, Iterable, Iterator
+from collections.abc import Container, Generator, Iterable, Iterator
 from functools import reduce
 from operator import or_
 from typing import NamedTuple
@@ -52,13 +52,19 @@ class Outcome(NamedTuple):
     """Served, but only by the reserve or by a site that is down."""
 
 
-def release(planner: Planner, datasets: set[str]) -> Iterator[None]:
-    """Free the bookings that are done, for the datasets whose holdings changed, and drop those that are overdue."""
-    oldest = planner.now_round - GRACE_ROUNDS
+def release(planner: Planner, datasets: set[str], unordered: Container[Promise] = ()) -> Iterator[None]:
+    """Free the bookings that are done, for the datasets whose holdings changed, and drop those that are overdue.
+
+    Nothing may be on its way for the `unordered`, so they lose every round that has begun.
+    """
+    graced, first = planner.now_round - GRACE_ROUNDS, planner.first_round
     stale = [
-        each for each in planner.promises.values() if each.dataset.id in datasets or each.plan.first_round < oldest
+        each
+        for each in planner.promises.values()
+        if each.dataset.id in datasets or each.plan.first_round < graced or each in unordered
     ]
     for promise in still_promised(planner, stale):
+        oldest = first if promise in unordered else graced
         bookings, wanted = promise.plan.bookings, promise.plan.served & promise.destinations
         sifted = planner.sift(promise, bookings[bookings[:, ROUND] >= oldest], wanted)
         if sifted.short:

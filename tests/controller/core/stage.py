@@ -9,7 +9,7 @@ from typing import Any
 
 from msgspec.structs import replace
 
-from duecast.controller.core import Core
+from duecast.controller.core import Core, Output
 from duecast.model.api import Caller, CapacityAnswer, CapacityChange, RequestView, Submission
 from duecast.model.chunks import runs
 from duecast.model.dataset import Dataset
@@ -76,11 +76,18 @@ class Stage:
                 return
             self.now_s = min(end_s, self.now_s + 1)
 
+    def save(self) -> Output:
+        """A commit whose leader releases nothing."""
+        output = self.core.drain(self.now_s + 1)
+        self.saved = {key: value for key, value in (self.saved | output.changes).items() if value is not None}
+        return output
+
     def commit(self) -> None:
-        changes, events, orders = self.core.drain(self.now_s + 1)
-        self.saved = {key: value for key, value in (self.saved | changes).items() if value is not None}
-        self.events += events
-        self.orders |= {site: each for site, each in orders.items() if site not in self.silent}
+        output = self.save()
+        self.events += output.events
+        self.orders |= {site: each for site, each in output.orders.items() if site not in self.silent}
+        if output.unsaid:
+            self.commit()
 
     def publish(self, site: str, chunks: int, **extra: int) -> Dataset:
         id_ = hashlib.sha256(str(next(self._numbers)).encode()).hexdigest()

@@ -17,6 +17,7 @@ from duecast.controller.core.replanning import Replanner
 from duecast.controller.core.requests import Requests, age_rank
 from duecast.controller.core.sites import Sites
 from duecast.controller.core.terms import check_source, deadline_in, destinations_in
+from duecast.controller.core.unsaid import Unsaid
 from duecast.controller.core.views import request_view, timetable_view
 from duecast.model import api
 from duecast.model.dataset import Dataset, chunk_bytes_for
@@ -25,7 +26,7 @@ from duecast.model.events import Event
 from duecast.model.orders import Inventory, Orders
 from duecast.model.settings import Settings
 from duecast.model.topology import Topology
-from duecast.model.units import as_datetime, format_size, format_time
+from duecast.model.units import as_datetime, format_time
 from duecast.planner.planner import Planner
 
 LONG_REPAIR_S = 4.0
@@ -39,6 +40,8 @@ class Output(NamedTuple):
     """Save these first, all or none. None deletes a key."""
     events: list[Event]
     orders: dict[str, Orders]
+    unsaid: bool
+    """The orders go out, but the answers and the events wait until the next drain is saved too."""
 
 
 class Core:
@@ -47,6 +50,7 @@ class Core:
     ) -> None:
         self._topology, self._outbox = topology, Outbox(saved)
         check_compatible(saved, settings, self._outbox)
+        self._unsaid = Unsaid(self._outbox, saved)
         self.planner = planner = Planner(topology, settings, now_s)
         self._number = planner.backbone.site
         self._sites = Sites(planner, self._outbox, saved, now_s)
@@ -54,7 +58,7 @@ class Core:
         self._orders = OrderBook(planner, self._sites, self._capacity, term)
         self._links = Links(planner, self._sites, self._capacity, self._orders, self._outbox)
         self._catalogue = Catalogue(planner, self._sites, self._orders, self._outbox, saved)
-        self._requests = Requests(planner, self._sites, self._orders, self._outbox)
+        self._requests = Requests(planner, self._sites, self._orders, self._outbox, self._unsaid)
         self._replanner = Replanner(planner, self._sites, self._capacity, self._orders, self._requests)
         self._answers = Answers(planner, self._capacity, self._sites)
         self._requests.restore(saved)
@@ -82,10 +86,7 @@ class Core:
         ask = Ask(id_, dataset, frozenset(self._number[name] for name in names), deadline_in(submission, now_s))
         answer = self._answer(ask, caller, now_s, dry_run=False)
         record = RequestRecord(id_, key, body, caller, dataset, published.source, names, now_s, ask.deadline_s or now_s)
-        record.labels, asked = (
-            submission.labels,
-            f"{dataset.folder}, {format_size(dataset.size_bytes)} to {len(names)} site{'s' * (len(names) > 1)}",
-        )
+        record.labels, asked, event = submission.labels, record.summary, self._outbox.next_event
         if isinstance(answer, api.Refusal):
             record.state, record.refusal, record.ended_s = "refused", answer, now_s
             self._outbox.tell(now_s, "refused", f"{asked}: {answer.reason}", request=id_, who=caller.name)
@@ -93,7 +94,7 @@ class Core:
             record.promised_s, record.deadline_s = answer, ask.deadline_s or answer
             self._outbox.tell(now_s, "accepted", f"{asked}, by {format_time(answer)}", request=id_, who=caller.name)
             self._replanner.note_promise()
-        self._requests.add(record)
+        self._requests.add(record, event)
         return self.request(id_, now_s)
 
     def quote(self, question: api.Question, caller: api.Caller, now_s: float) -> api.Quote:
@@ -171,6 +172,8 @@ class Core:
             self._requests.doubt.begin(now_s)
             self._replanner.note_fault()
         self._links.check_confirmations(now_s)
+        if self.takes_newcomers(now_s):
+            self.decide_inherited(now_s)
         self._requests.end_doubts(now_s)
         self._requests.call_early(now_s, delay_s)
         self._requests.last_call(now_s)
@@ -191,6 +194,17 @@ class Core:
         return self.settled or (overdue and not self._sites.awaited)
 
     @property
+    def undecided(self) -> bool:
+        """An earlier leader left a yes unsaid. Nothing may be asked until the first repair has decided it."""
+        return bool(self._unsaid.inherited)
+
+    def decide_inherited(self, now_s: float) -> None:
+        """For a caller that can wait no longer: decides on what is known by now."""
+        if self.undecided:
+            self.planner.advance(now_s)
+            self._requests.decide_inherited(now_s)
+
+    @property
     def next_last_call_s(self) -> float:
         """For a caller that does not tick all the time."""
         return min(self._requests.next_last_call_s, self._requests.doubt.next_end_s)
@@ -199,7 +213,10 @@ class Core:
         for promise in self.planner.changed:
             self._requests.publish_plan(promise)
         self.planner.changed.clear()
-        return Output(*self._outbox.drain(), self._orders.issue(now_s))
+        unsaid, events = self._unsaid.drain(), [] if self.undecided else self._outbox.drain_events()
+        # What may yet be refused must not land on our orders.
+        withheld = {site for promise in self._requests.undecided for site in promise.destinations}
+        return Output(self._outbox.drain_changes(), events, self._orders.issue(now_s, withheld), unsaid)
 
     # Queries.
 

@@ -1,7 +1,7 @@
 """The orders of every site, kept up to date piece by piece so that a yes costs little."""
 
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Container, Iterable
 from operator import attrgetter
 
 from duecast.controller.core.capacity import Capacity
@@ -64,11 +64,12 @@ class OrderBook:
         if fetches:
             self._links_of[promise.id] = list(fetches)
 
-    def hasten(self, promise: Promise) -> None:
-        """If it is booked soon, its orders go out with the commit of its yes: that may be this leader's last."""
-        if promise.plan.first_round < self.reach_round:
+    def hasten(self, promise: Promise) -> bool:
+        """Whether it is booked soon. Then its orders go out with the commit of its yes, which may be our last."""
+        if soon := promise.plan.first_round < self.reach_round:
             for link in promise.plan.routes:
                 self.renew(self._backbone.heads[link], at_once=True)
+        return soon
 
     def _touch(self, link: int) -> None:
         self._fetches.pop(link, None)
@@ -103,8 +104,8 @@ class OrderBook:
         self._fetches.clear()
         self._due_s = dict.fromkeys(range(len(self._duties)), 0.0)
 
-    def issue(self, now_s: float) -> dict[str, Orders]:
-        due = sorted(site for site, due_s in self._due_s.items() if due_s <= now_s)
+    def issue(self, now_s: float, withheld: Container[int]) -> dict[str, Orders]:
+        due = sorted(site for site, due_s in self._due_s.items() if due_s <= now_s and site not in withheld)
         self._version += bool(due)
         for site in due:
             del self._due_s[site]

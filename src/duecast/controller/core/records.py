@@ -14,13 +14,14 @@ from duecast.model.dataset import Dataset
 from duecast.model.errors import Invalid
 from duecast.model.events import Event, Kind
 from duecast.model.settings import Settings
+from duecast.model.units import format_size
 from duecast.planner.backbone import Backbone
 from duecast.planner.plans import LINK, ROUND, Plan, Promise
 
 FORMAT = 1
 MOST_EVENTS = 100_000
 
-Table = Literal["cluster", "dataset", "request", "plan", "link", "site", "event"]
+Table = Literal["cluster", "dataset", "request", "plan", "link", "site", "event", "unsaid"]
 _T = TypeVar("_T")
 
 
@@ -64,6 +65,11 @@ class RequestRecord(Struct, omit_defaults=True):
     @property
     def due_s(self) -> float:
         return self.promised_s or self.deadline_s
+
+    @property
+    def summary(self) -> str:
+        sites = len(self.destinations)
+        return f"{self.dataset.folder}, {format_size(self.dataset.size_bytes)} to {sites} site{'s' * (sites > 1)}"
 
     @property
     def waiting(self) -> list[str]:
@@ -128,16 +134,26 @@ class Outbox:
         if len(self._recent) > MOST_EVENTS:
             self.save("event", f"{self._recent.popleft().number:012}", None)
 
+    def retell(self, number: int, kind: Kind, detail: str) -> None:
+        """Only for an event that nobody can have read."""
+        if (index := number - self._recent[0].number) >= 0:
+            event = self._recent[index] = msgspec.structs.replace(self._recent[index], kind=kind, detail=detail)
+            self.save("event", f"{number:012}", event)
+
     def events(self, after: int, limit: int) -> list[Event]:
         newer = min(len(self._recent), max(0, self._recent[-1].number - after)) if self._recent else 0
         if newer < len(self._recent) // 2:  # most readers are near the end
             return list(islice(reversed(self._recent), newer))[::-1][:limit]
         return list(islice(self._recent, len(self._recent) - newer, len(self._recent) - newer + limit))
 
-    def drain(self) -> tuple[dict[str, bytes | None], list[Event]]:
+    def drain_changes(self) -> dict[str, bytes | None]:
         changes = {key: msgspec.msgpack.encode(record) if record else None for key, record in self._changed.items()}
-        events, self._changed, self._fresh = self._fresh, {}, []
-        return changes, events
+        self._changed = {}
+        return changes
+
+    def drain_events(self) -> list[Event]:
+        events, self._fresh = self._fresh, []
+        return events
 
 
 def check_compatible(saved: Mapping[str, bytes], settings: Settings, outbox: Outbox) -> None:

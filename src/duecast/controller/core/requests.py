@@ -8,26 +8,28 @@ from duecast.controller.core.doubt import Doubt
 from duecast.controller.core.order_book import OrderBook
 from duecast.controller.core.records import Outbox, PlanRecord, RequestRecord, plan_from, plan_record, saved_in
 from duecast.controller.core.sites import Sites
+from duecast.controller.core.unsaid import Unsaid
 from duecast.controller.core.views import estimate_s
-from duecast.model.api import RequestState
+from duecast.model.api import Refusal, RequestState
 from duecast.model.errors import Invalid
 from duecast.model.orders import Duty, Holding
 from duecast.model.units import format_duration
 from duecast.planner.causes import why_not_landed
 from duecast.planner.planner import Planner
 from duecast.planner.plans import Promise
-from duecast.planner.repair import Outcome
+from duecast.planner.repair import Outcome, is_hopeless
 
 MOST_ENDED = 100_000
 """Requests that are remembered after their end, however young."""
 MOST_EARLY = 0.8
 """Of `last_call_s`. Even an early call comes after the last booking has ended, and its chunks have been reported."""
+LAPSED = Refusal("no_plan_found", "the leader failed before it could answer, and this no longer fits; ask again")
 
 
 class Requests:
-    def __init__(self, planner: Planner, sites: Sites, orders: OrderBook, outbox: Outbox) -> None:
+    def __init__(self, planner: Planner, sites: Sites, orders: OrderBook, outbox: Outbox, unsaid: Unsaid) -> None:
         self._planner, self._sites, self._orders, self._outbox = planner, sites, orders, outbox
-        self._number = planner.backbone.site
+        self._number, self._unsaid = planner.backbone.site, unsaid
         self.by_id: dict[str, RequestRecord] = {}
         """Oldest first."""
         self.by_key: dict[tuple[str, str], RequestRecord] = {}
@@ -57,6 +59,16 @@ class Requests:
                 self._activate(record)
                 self.publish_plan(promise, save=False)
         self._ended = deque(sorted(self._ended, key=lambda record: record.ended_s or 0))
+        # One that has had more news than its yes cannot become a plain no.
+        inherited, promises = self._unsaid.inherited.items(), self._planner.promises
+        self._unsaid.inherited = {
+            id_: event for id_, event in inherited if id_ in promises and id_ not in self.troubled
+        }
+
+    @property
+    def undecided(self) -> list[Promise]:
+        """The inherited yeses that may yet become a no."""
+        return [self._planner.promises[id_] for id_ in self._unsaid.inherited if id_ in self._planner.promises]
 
     def _promise_from(self, record: RequestRecord, plan: PlanRecord) -> Promise:
         if gone := [site for site in (*record.destinations, *plan.served) if site not in self._number]:
@@ -78,14 +90,37 @@ class Requests:
         for site, chunks in implied.items():
             self._sites.assume(site, dataset.id, chunks | self._planner.holdings[dataset.id].get(site, 0))
 
-    def add(self, record: RequestRecord) -> None:
-        """A request that has just been answered. If with a yes, the planner has its promise."""
+    def add(self, record: RequestRecord, event: int) -> None:
+        """A request that has just been answered, in that event. If with a yes, the planner has its promise."""
         self._remember(record)
         self._save(record)
         if record.state == "active":
             self._sites.pinned.setdefault(record.dataset.id, self._orders.next_stamp)
             self._activate(record)
-            self._orders.hasten(self._planner.promises[record.id])
+            if self._orders.hasten(self._planner.promises[record.id]):
+                self._unsaid.fresh[record.id] = event
+
+    def decide_inherited(self, now_s: float) -> None:
+        """Each yes that an earlier leader never said is now said, in two commits again, or becomes a no."""
+        inherited, self._unsaid.inherited = self._unsaid.inherited, {}
+        for id_, event in inherited.items():
+            record, promise = self.by_id[id_], self._planner.promises.get(id_)
+            if promise is None:
+                continue
+            # If it has landed anywhere its orders did go out, and a no would deny what has happened.
+            if record.completed_s or not self._is_lost(promise):
+                self._orders.hasten(promise)
+                self._unsaid.fresh[id_] = event
+                self._await_last_call(record)
+            else:
+                record.promised_s, record.refusal = None, LAPSED
+                self._outbox.retell(event, "refused", f"{record.summary}: {LAPSED.reason}")
+                self.end(record, "refused", now_s)
+
+    def _is_lost(self, promise: Promise) -> bool:
+        holdings = self._planner.holdings[promise.dataset.id]
+        lacking = any(holdings.get(site) != promise.dataset.whole for site in promise.destinations)
+        return lacking and (bool(promise.given_up) or is_hopeless(self._planner, promise))
 
     def _remember(self, record: RequestRecord) -> None:
         self.by_id[record.id] = self.by_key[record.caller.tenant, record.key] = record
@@ -94,12 +129,15 @@ class Requests:
 
     def _activate(self, record: RequestRecord) -> None:
         self.active[record.dataset.id].append(record)
-        heapq.heappush(self._last_calls, (record.due_s - self._planner.settings.last_call_s, record.id))
+        self._await_last_call(record)
         self.doubt.watch(record)
         self._note_trouble(record)
         self._orders.pin(record.dataset, self._planner.holdings[record.dataset.id])
         for site in record.waiting:
             self._owe(record, site, 1)
+
+    def _await_last_call(self, record: RequestRecord) -> None:
+        heapq.heappush(self._last_calls, (record.due_s - self._planner.settings.last_call_s, record.id))
 
     def _owe(self, record: RequestRecord, site: str, copies: int) -> None:
         """The request is owed one copy more at this site, or one less."""
@@ -197,7 +235,7 @@ class Requests:
 
     def _warn(self, record: RequestRecord, site: int, cause: str, now_s: float) -> None:
         name = self._planner.backbone.names[site]
-        if name not in record.warned:
+        if name not in record.warned and record.id not in self._unsaid.inherited:
             record.warned[name] = cause
             expected_s = estimate_s(self._planner, self._orders.fill, self._planner.promises[record.id], site, now_s)
             self._outbox.tell(now_s, "will_miss", cause, request=record.id, site=name, estimate_s=expected_s)
