@@ -67,7 +67,9 @@ def release(planner: Planner, datasets: set[str], unordered: Container[Promise] 
         oldest = first if promise in unordered else graced
         bookings, wanted = promise.plan.bookings, promise.plan.served & promise.destinations
         sifted = planner.sift(promise, bookings[bookings[:, ROUND] >= oldest], wanted)
-        if sifted.short:
+        if sifted.short and promise in unordered:
+            promise.cause = "the leader changed before its orders were sure to be out"
+        elif sifted.short:
             promise.cause = why_short(planner, promise, wanted, sifted.short)
         if wanted - sifted.short != promise.plan.served or not np.array_equal(sifted.bookings, bookings):
             with planner.draft() as draft:

@@ -36,6 +36,15 @@ def test_it_is_an_ordinary_yes_if_it_can_still_be_kept() -> None:
     assert stage.orders["c"].duties
 
 
+@pytest.mark.parametrize("leaderless_s", range(70, 125, 5))
+def test_a_yes_never_rests_on_a_round_that_began_without_orders(leaderless_s: float) -> None:
+    stage, view = unsaid_yes()
+    stage.now_s += leaderless_s
+    stage.fail_over()
+    assert all(hop.start.timestamp() >= stage.now_s for hop in stage.view(view).hops)
+    assert not stage.told("will_miss")
+
+
 @pytest.mark.parametrize("leaderless_s", [95, 119, 500])
 def test_it_becomes_a_no_if_it_cannot(leaderless_s: float) -> None:
     stage, view = unsaid_yes()
