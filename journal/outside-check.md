@@ -116,7 +116,7 @@ The replays at 6a138c1 were clean too: `rehearsal` ([lab-rehearsal.md](lab-rehea
 
 ## With the strict judges
 
-The later runs, and what they found, are in [strict-judges.md](strict-judges.md#the-runs). One finding is open.
+The later runs, and what they found, are in [strict-judges.md](strict-judges.md#the-runs).
 
 ## Where the check was wrong
 

@@ -40,12 +40,28 @@ and lose its movers before the orders left. It now answers once an end of the li
 | blackout 21 | A yes went out, and the quorum was lost before its orders, which waited up to 0.25 s to share a message. Four destinations were late. | A yes that is booked within the orders' reach is ordered by its own commit. |
 | `tight` 2 | The replay itself died: a user deleted a file on a disk that was being emptied. | The disk goes in one rename. |
 
-**One finding is open** (blackout 21). The quorum was lost while a yes was being committed. The write survived, but the leader could
+**A yes that nobody heard** (blackout 21). The quorum was lost while a yes was being committed. The write survived, but the leader could
 not know that, so it released neither the answer nor the orders. Nobody led for 16 s, of the 18 that the request had. One destination was
 6 s late with no capacity lost, and blamed on a link; another was warned for nothing; and the retry got its yes after the promised finish. A
-successor cannot turn it into a no, since the ledger looks the same when the yes did get out. Ordering before the commit would move bytes
-without a yes. What should work is two commits, with the orders between them and the answer after, at twice the wait. It is not built,
-[promises.md](../docs/promises.md) states the gap, and the check still fails a run that hits it.
+successor could not turn it into a no, since the ledger looked the same when the yes did get out. Ordering before the commit would move bytes
+without a yes. So a yes that is booked within the orders' reach now takes two commits (`controller/core/unsaid.py`): the first marks it
+as unsaid, its orders go out, and it is said after the next group commit has removed the mark. A successor that finds the mark holds
+every call back until its first repair, and then lets the yes stand or rewrites it as a no. That alone was not enough:
+
+- The successor's own orders could land a copy that it then refuses. Its destinations get none until it has decided.
+- A plan counts as whole for a round after a booking, as the chunks may be on their way. Here they may not be, so it is booked anew.
+  The first version of that crashed in naming the cause, which 2 of the 300 seeded trials found.
+- If it has landed anywhere, its orders did go out. It stays a yes, even if another destination will miss.
+- The successor can fail in the same way, so a yes that stands takes two commits again.
+- An older version would say the yes and leave the mark. So the mark counts only if no event has been saved since.
+
+What remains: chunks may have moved for such a no, and a destination that has the orders and is cut off may land it. News that shares
+a commit with such a yes waits for one more, which the early last call allows for.
+
+The cost, with three members on one busy machine: a yes that is due soon took 12.6 ms at the median, and one beyond the orders' reach
+9.8 ms (60 each, in turn). `bench.burst`, once before and once after, had a median of 10 ms both times, a p99 of 42 and 49 ms, and filled
+at 373 and 367 a second; how many of its requests are due soon was not counted. In 1,000 seeded trials, all clean, a successor found
+62 unsaid yeses and refused 2. The blackout runs refused none, so the proof with real processes is `tests/controller/test_unsaid.py`.
 
 **Twice the evidence was wrong,** both times on `rehearsal` with seed 2:
 
@@ -88,10 +104,11 @@ Of `rehearsal`'s 51 late destinations, 49 were put down to one site that came ba
 | seed 21, ff5a389 | storm, blackout | |
 | seed 22, ff5a389 | storm, failover, leaf | |
 | seed 22, 6adc174 | storm, blackout | unheard: both detour findings; and one miss and two false alarms from slow landings (load 134) |
-| seed 21, b7cdba5 | failover, unheard, leaf, storm | **blackout: the open finding** (load 26) |
+| seed 21, b7cdba5 | failover, unheard, leaf, storm | **blackout: the yes that nobody heard** (load 26) |
 | seed 22, b7cdba5 and just after | all five | |
 | seed 21, 1e73671 | failover, unheard, storm | blackout: the yes without orders; and calls of 10 to 13 s (load 215 to 241). **leaf: slow landings** (load 71 to 130) |
 | seed 21, 3ceb677 | blackout | |
+| seed 21, with two commits, before and after the fix of the cause | blackout, twice. Neither run turned a yes into a no. | |
 
 So each replay and phase has been clean under the strict judges with its earlier seed, but no one version has been clean in all of them, and
 `rehearsal` with the fresh seed never was. Two failures are put down to the machine, and were neither fixed nor run again:
