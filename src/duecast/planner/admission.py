@@ -135,12 +135,8 @@ def earliest(planner: Planner, promise: Promise, last_round: int, care: Care, pr
 
 def most_destinations(planner: Planner, promise: Promise, care: Care, prover: Prover) -> Promise | None:
     """The promise with a plan for as many of its destinations as can be found. Books nothing."""
-    cuts = narrow_cuts(
-        planner,
-        promise,
-        planner.window(promise.end_round, _limit_for(planner, promise, care.borrows)),
-        promise.dataset.whole,
-    )
+    window = planner.window(promise.end_round, _limit_for(planner, promise, care.borrows))
+    cuts = narrow_cuts(planner, promise, window, promise.dataset.whole)
     cuts += [proof.cut for proof in prover.proofs(promise)]
     destinations = promise.destinations.difference(*(cut.inside for cut in cuts if cut.nearest))
     with planner.at_most(2 * care.work):
@@ -163,10 +159,8 @@ def _planned(planner: Planner, promise: Promise, care: Care, prover: Prover) -> 
     """A copy of the promise with a plan. Or None, and the destinations that were in the way."""
     if proof := prover.prove(promise):
         return None, proof.cut.inside & promise.destinations
-    promise.plan, router = (
-        NO_PLAN,
-        planner.router(promise, care.effort, _limit_for(planner, promise, care.borrows), delay=care.delay),
-    )
+    promise.plan, limit = NO_PLAN, _limit_for(planner, promise, care.borrows)
+    router = planner.router(promise, care.effort, limit, delay=care.delay)
     with planner.draft():
         planner.set_plan(promise, Plan(NO_BOOKINGS, promise.destinations))
         return replace(promise) if planner.book(promise, promise.dataset.whole, router) else None, router.stranded

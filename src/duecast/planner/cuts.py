@@ -6,8 +6,8 @@ set, whatever the trees are. If that comes to more than those links can be booke
 
 from bisect import bisect
 from collections.abc import Iterator
+from dataclasses import dataclass, field
 from functools import cached_property
-from itertools import chain
 from operator import attrgetter
 from typing import NamedTuple
 
@@ -24,6 +24,7 @@ MOST_CUTS, LAYERS = 6, 3
 """Tried for a proof. The narrowest cut can hide others, so it is then widened, and the search repeated."""
 OUT_OF_REACH_ROUNDS = 8
 """Room in the very next rounds is little use to chunks that are hops away, so it must not hide a full cut."""
+_END = attrgetter("end_round")
 
 
 class Cut(NamedTuple):
@@ -88,73 +89,87 @@ def _crossing_bytes(promise: Promise, held: Holdings, inside: frozenset[int]) ->
     return (promise.dataset.chunks - there.bit_count()) * promise.dataset.chunk_bytes
 
 
+@dataclass
+class _Account:
+    """One cut's running sums, from the first round that can be booked. Claims are added as far as they are needed."""
+
+    bookable_bytes: Ints
+    spare_bytes: Ints
+    datasets: set[str]
+    """Two promises of one dataset may share a crossing, so it is claimed once."""
+    until_round: int = -1
+    claims: list[tuple[str, int]] = field(default_factory=list)
+    ends: list[int] = field(default_factory=lambda: [0])
+    totals_bytes: list[int] = field(default_factory=lambda: [0])
+    """Before the first claim, and after each."""
+
+
 class Prover:
     """Looks for a cut, and a time by which the promises and a newcomer cannot all cross it.
 
-    It remembers what the promises must bring across each cut, so it holds only while they and the clock stand still.
+    It remembers each cut's sums, so it serves for one dataset, and only while the promises and the clock stand still.
     """
 
     def __init__(self, planner: Planner) -> None:
         self._planner = planner
         self._secured: dict[Promise, Holdings] = {}
-        self._claims: dict[frozenset[int], tuple[int, list[tuple[Promise, int]]]] = {}
-        """For each set of sites, the claims of the promises that end by some round."""
+        self._accounts: dict[frozenset[int], _Account] = {}
 
     @cached_property
     def _due(self) -> list[Promise]:
-        return sorted(self._planner.promises.values(), key=attrgetter("end_round"))
+        return sorted(self._planner.promises.values(), key=_END)
 
     def prove(self, newcomer: Promise) -> CutProof | None:
         return next(self.proofs(newcomer), None)
 
     def proofs(self, newcomer: Promise) -> Iterator[CutProof]:
-        planner = self._planner
+        planner, tried = self._planner, set[frozenset[int]]()
         window = planner.window(newcomer.end_round)
         reach = min(window.first + OUT_OF_REACH_ROUNDS, (window.first + window.end) // 2)
         spare = spare_bytes(window, reach, planner.timetable.stretched_until)
-        for _ in range(LAYERS):
+        for _ in range(LAYERS if window.first < window.end else 0):
             cuts = _cuts(planner, newcomer, spare, newcomer.dataset.whole)[:MOST_CUTS]
-            yield from filter(None, (self._prove(newcomer, cut) for cut in cuts))
+            yield from filter(None, (self._prove(newcomer, cut) for cut in cuts if cut.inside not in tried))
             if not cuts:
                 return
+            tried.update(cut.inside for cut in cuts)
             spare[cuts[0].links] += -(-cuts[0].needed_bytes // max(1, len(cuts[0].links)))
 
     def _prove(self, newcomer: Promise, cut: Cut) -> CutProof | None:
-        timetable, first = self._planner.timetable, self._planner.first_round
-        if newcomer.end_round <= first:
-            return None
-        cells = cut.links, slice(first - timetable.origin, None)
-        bookable = timetable.bookable[cells].sum(axis=0).cumsum()
+        account, first = self._account(cut, newcomer), self._planner.first_round
         # Promises claim no more than they have booked, so there is no proof once the links have had enough room.
-        short = np.flatnonzero(bookable - timetable.booked[cells].sum(axis=0).cumsum() < cut.needed_bytes)
+        short = np.flatnonzero(account.spare_bytes < cut.needed_bytes)
         last_round = first + 1 + int(short[-1]) if len(short) else first
         if last_round < newcomer.end_round:
             return None
-        claims: list[tuple[str, int]] = []
-        total, bookable_by = cut.needed_bytes, bookable.tolist()
-        datasets = {newcomer.dataset.id}  # two promises of one dataset may share a crossing
-        for promise, size_bytes in chain([(newcomer, 0)], self._crossings(cut.inside, last_round)):
-            if promise.dataset.id not in datasets:
-                datasets.add(promise.dataset.id)
-                claims.append((promise.id, size_bytes))
-                total += size_bytes
-            end_round = max(promise.end_round, newcomer.end_round)
-            if total > (bookable_bytes := bookable_by[end_round - first - 1]):
-                left_bytes = max(0, bookable_bytes + cut.needed_bytes - total)
-                return CutProof(cut._replace(free_bytes=left_bytes), end_round, bookable_bytes, claims)
-        return None
+        self._claim(account, cut.inside, last_round)
+        ends = np.maximum(account.ends, newcomer.end_round)
+        left_bytes = account.bookable_bytes[ends - first - 1] - account.totals_bytes
+        if not len(over := np.flatnonzero(left_bytes < cut.needed_bytes)):
+            return None
+        count, end_round = int(over[0]), int(ends[over[0]])
+        cut = cut._replace(free_bytes=max(0, int(left_bytes[count])))
+        return CutProof(cut, end_round, int(account.bookable_bytes[end_round - first - 1]), account.claims[:count])
 
-    def _crossings(self, inside: frozenset[int], last_round: int) -> list[tuple[Promise, int]]:
-        """In order of their ends, at least up to that round."""
-        known_round, claims = self._claims.get(inside, (-1, []))
-        by_end = attrgetter("end_round")
-        for promise in self._due[
-            bisect(self._due, known_round, key=by_end) : bisect(self._due, last_round, key=by_end)
-        ]:
-            if not inside.isdisjoint(promise.plan.served):
-                if promise not in self._secured:
-                    self._secured[promise] = secured(self._planner, promise)
-                if size_bytes := _crossing_bytes(promise, self._secured[promise], inside):
-                    claims.append((promise, size_bytes))
-        self._claims[inside] = max(known_round, last_round), claims
-        return claims
+    def _account(self, cut: Cut, newcomer: Promise) -> _Account:
+        timetable, first = self._planner.timetable, self._planner.first_round
+        account = self._accounts.get(cut.inside)
+        if account is None or len(account.spare_bytes) != timetable.end_round - first:  # the timetable has grown
+            cells = cut.links, slice(first - timetable.origin, None)
+            bookable, booked = (rows[cells].sum(axis=0).cumsum() for rows in (timetable.bookable, timetable.booked))
+            account = self._accounts[cut.inside] = _Account(bookable, bookable - booked, {newcomer.dataset.id})
+        return account
+
+    def _claim(self, account: _Account, inside: frozenset[int], last_round: int) -> None:
+        start, stop = (bisect(self._due, round_, key=_END) for round_ in (account.until_round, last_round))
+        account.until_round = max(account.until_round, last_round)
+        for promise in self._due[start:stop]:
+            if inside.isdisjoint(promise.plan.served) or promise.dataset.id in account.datasets:
+                continue
+            if promise not in self._secured:
+                self._secured[promise] = secured(self._planner, promise)
+            if size_bytes := _crossing_bytes(promise, self._secured[promise], inside):
+                account.datasets.add(promise.dataset.id)
+                account.claims.append((promise.id, size_bytes))
+                account.ends.append(promise.end_round)
+                account.totals_bytes.append(account.totals_bytes[-1] + size_bytes)
