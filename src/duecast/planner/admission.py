@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from duecast.planner.cuts import CutProof, Prover, narrow_cuts
+from duecast.planner.cuts import CutProof, narrow_cuts, prove
 from duecast.planner.making_room import book_making_room
 from duecast.planner.planner import Planner
 from duecast.planner.plans import NO_BOOKINGS, NO_PLAN, Plan, Promise
@@ -18,7 +18,10 @@ MOST_TRIES = 6
 
 
 class Care(NamedTuple):
-    """How hard to look for the earliest finish, or for the most destinations."""
+    """How hard to look for the earliest finish, or for the most destinations.
+
+    Such a plan is tight on many links at once, so it gets no elbow room.
+    """
 
     effort: Effort
     precision: float
@@ -27,12 +30,10 @@ class Care(NamedTuple):
     """For bettering the first plan that fits."""
     delay: int
     """The plan leaves this many rounds alone, so it can be taken that late."""
-    borrows: bool
 
 
-ASAP = Care(THOROUGH, precision=0.02, work=1_000_000, delay=0, borrows=False)
-"""Such a plan is tight on all its links at once, so it keeps their whole reserve."""
-OFFER = Care(ROUGH, precision=0.1, work=100_000, delay=1, borrows=True)
+ASAP = Care(THOROUGH, precision=0.02, work=1_000_000, delay=0)
+OFFER = Care(ROUGH, precision=0.1, work=100_000, delay=1)
 """Every no pays for its offer, so that is rougher."""
 
 
@@ -46,27 +47,20 @@ class Verdict(NamedTuple):
         return self.fits and not self.objection
 
 
-def admit(
-    planner: Planner,
-    promise: Promise,
-    offered: Plan | None = None,
-    *,
-    dry_run: bool = False,
-    prover: Prover | None = None,
-) -> Verdict:
+def admit(planner: Planner, promise: Promise, offered: Plan | None = None, *, dry_run: bool = False) -> Verdict:
     """Book a new promise, or leave the timetable exactly as it was. `offered` is a plan that fitted a moment ago."""
-    verdict = _admit(planner, promise, offered, prover or Prover(planner), dry_run=dry_run)
+    verdict = _admit(planner, promise, offered, dry_run=dry_run)
     if not dry_run:
         planner.lender.note(_waste(planner, promise))
     return verdict
 
 
-def _admit(planner: Planner, promise: Promise, offered: Plan | None, prover: Prover, *, dry_run: bool) -> Verdict:
+def _admit(planner: Planner, promise: Promise, offered: Plan | None, *, dry_run: bool) -> Verdict:
     """The cuts are asked first. Bookings may use elbow room, so only they keep a bottleneck's reserve whole."""
     with planner.draft() as draft:
         if offered and planner.still_fits(promise, offered):
             planner.set_plan(promise, offered)
-        elif proof := prover.prove(promise):
+        elif proof := prove(planner, promise):
             return Verdict(fits=False, proof=proof)
         else:
             planner.set_plan(promise, Plan(NO_BOOKINGS, promise.destinations))
@@ -106,44 +100,42 @@ def _waste(planner: Planner, promise: Promise) -> float:
     return planner.lender.waste(holders, planner.backbone.mask(promise.destinations))
 
 
-def _limit_for(planner: Planner, promise: Promise, borrows: bool = True) -> Limit:
-    lent = borrows and planner.settings.elbow_room and planner.lender.lends_to(_waste(planner, promise))
+def _limit_for(planner: Planner, promise: Promise) -> Limit:
+    lent = planner.settings.elbow_room and planner.lender.lends_to(_waste(planner, promise))
     return Limit.STRETCHED if lent else Limit.BOOKABLE
 
 
-def earliest(planner: Planner, promise: Promise, last_round: int, care: Care, prover: Prover) -> Promise | None:
+def earliest(planner: Planner, promise: Promise, last_round: int, care: Care) -> Promise | None:
     """The promise with a plan that ends as early as can be found, from its own end to `last_round`. Books nothing."""
-    first, limit = planner.first_round + care.delay, _limit_for(planner, promise, care.borrows)
-    too_early = max(first, promise.end_round - 1, _cut_bound(planner, promise, last_round, limit) - 1)
+    first = planner.first_round + care.delay
+    too_early = max(first, promise.end_round - 1, _cut_bound(planner, promise, last_round) - 1)
     stride, found = max(4, int(care.precision * (too_early - first))), None
     while found is None:
         if too_early >= last_round:
             return None
         end_round = min(last_round, too_early + stride)
-        found = _planned(planner, replace(promise, end_round=end_round), care, prover)[0]
+        found = _planned(planner, replace(promise, end_round=end_round), care)[0]
         if found is None:
             too_early, stride = end_round, stride * 2
     with planner.at_most(care.work):
         while found.end_round - too_early > max(1, care.precision * (found.end_round - first)):
             middle = (too_early + found.end_round) // 2
-            if sooner := _planned(planner, replace(promise, end_round=middle), care, prover)[0]:
+            if sooner := _planned(planner, replace(promise, end_round=middle), care)[0]:
                 found = sooner
             else:
                 too_early = middle
     return found
 
 
-def most_destinations(planner: Planner, promise: Promise, care: Care, prover: Prover) -> Promise | None:
+def most_destinations(planner: Planner, promise: Promise, care: Care) -> Promise | None:
     """The promise with a plan for as many of its destinations as can be found. Books nothing."""
-    window = planner.window(promise.end_round, _limit_for(planner, promise, care.borrows))
-    cuts = narrow_cuts(planner, promise, window, promise.dataset.whole)
-    cuts += [proof.cut for proof in prover.proofs(promise)]
+    cuts = narrow_cuts(planner, promise, planner.window(promise.end_round), promise.dataset.whole)
     destinations = promise.destinations.difference(*(cut.inside for cut in cuts if cut.nearest))
     with planner.at_most(2 * care.work):
         for _ in range(MOST_TRIES):
             if not destinations:
                 break
-            found, stranded = _planned(planner, replace(promise, destinations=destinations), care, prover)
+            found, stranded = _planned(planner, replace(promise, destinations=destinations), care)
             if found:
                 return found
             destinations = fewer(destinations, stranded)
@@ -155,22 +147,19 @@ def fewer(destinations: frozenset[int], stranded: frozenset[int]) -> frozenset[i
     return destinations - stranded if stranded and destinations - stranded else frozenset(sorted(destinations)[1::2])
 
 
-def _planned(planner: Planner, promise: Promise, care: Care, prover: Prover) -> tuple[Promise | None, frozenset[int]]:
+def _planned(planner: Planner, promise: Promise, care: Care) -> tuple[Promise | None, frozenset[int]]:
     """A copy of the promise with a plan. Or None, and the destinations that were in the way."""
-    if proof := prover.prove(promise):
-        return None, proof.cut.inside & promise.destinations
-    promise.plan, limit = NO_PLAN, _limit_for(planner, promise, care.borrows)
-    router = planner.router(promise, care.effort, limit, delay=care.delay)
+    promise.plan, router = NO_PLAN, planner.router(promise, care.effort, delay=care.delay)
     with planner.draft():
         planner.set_plan(promise, Plan(NO_BOOKINGS, promise.destinations))
         return replace(promise) if planner.book(promise, promise.dataset.whole, router) else None, router.stranded
 
 
-def _cut_bound(planner: Planner, promise: Promise, last_round: int, limit: Limit) -> int:
+def _cut_bound(planner: Planner, promise: Promise, last_round: int) -> int:
     """No plan can end before the narrowest cuts have had room for the whole dataset."""
     timetable, end_round = planner.timetable, max(promise.end_round, planner.first_round + 1)
     for _ in range(MOST_TRIES):
-        window = planner.window(end_round, limit)
+        window = planner.window(end_round)
         cuts = narrow_cuts(planner, promise, window, promise.dataset.whole)
         if not cuts:
             break

@@ -4,10 +4,8 @@ Every chunk that a destination inside the set lacks, and that no site inside hol
 set, whatever the trees are. If that comes to more than those links can be booked for, no rearrangement will help.
 """
 
-from bisect import bisect
-from collections.abc import Iterator
-from dataclasses import dataclass, field
-from functools import cached_property
+from collections.abc import Callable
+from functools import cache, partial
 from operator import attrgetter
 from typing import NamedTuple
 
@@ -89,87 +87,42 @@ def _crossing_bytes(promise: Promise, held: Holdings, inside: frozenset[int]) ->
     return (promise.dataset.chunks - there.bit_count()) * promise.dataset.chunk_bytes
 
 
-@dataclass
-class _Account:
-    """One cut's running sums, from the first round that can be booked. Claims are added as far as they are needed."""
+def prove(planner: Planner, newcomer: Promise) -> CutProof | None:
+    """A cut, and a time by which the promises and the newcomer cannot all cross it without its reserve."""
+    window, tried = planner.window(newcomer.end_round), set[frozenset[int]]()
+    reach = min(window.first + OUT_OF_REACH_ROUNDS, (window.first + window.end) // 2)
+    spare, held = spare_bytes(window, reach, planner.timetable.stretched_until), cache(partial(secured, planner))
+    for _ in range(LAYERS if window.first < window.end else 0):
+        if not (cuts := _cuts(planner, newcomer, spare, newcomer.dataset.whole)[:MOST_CUTS]):
+            break
+        for cut in cuts:
+            if cut.inside not in tried and (proof := _prove(planner, newcomer, cut, held)):
+                return proof
+            tried.add(cut.inside)
+        spare[cuts[0].links] += -(-cuts[0].needed_bytes // max(1, len(cuts[0].links)))
+    return None
 
-    bookable_bytes: Ints
-    spare_bytes: Ints
-    datasets: set[str]
-    """Two promises of one dataset may share a crossing, so it is claimed once."""
-    until_round: int = -1
-    claims: list[tuple[str, int]] = field(default_factory=list)
-    ends: list[int] = field(default_factory=lambda: [0])
-    totals_bytes: list[int] = field(default_factory=lambda: [0])
-    """Before the first claim, and after each."""
 
-
-class Prover:
-    """Looks for a cut, and a time by which the promises and a newcomer cannot all cross it.
-
-    It remembers each cut's sums, so it serves for one dataset, and only while the promises and the clock stand still.
-    """
-
-    def __init__(self, planner: Planner) -> None:
-        self._planner = planner
-        self._secured: dict[Promise, Holdings] = {}
-        self._accounts: dict[frozenset[int], _Account] = {}
-
-    @cached_property
-    def _due(self) -> list[Promise]:
-        return sorted(self._planner.promises.values(), key=_END)
-
-    def prove(self, newcomer: Promise) -> CutProof | None:
-        return next(self.proofs(newcomer), None)
-
-    def proofs(self, newcomer: Promise) -> Iterator[CutProof]:
-        planner, tried = self._planner, set[frozenset[int]]()
-        window = planner.window(newcomer.end_round)
-        reach = min(window.first + OUT_OF_REACH_ROUNDS, (window.first + window.end) // 2)
-        spare = spare_bytes(window, reach, planner.timetable.stretched_until)
-        for _ in range(LAYERS if window.first < window.end else 0):
-            cuts = _cuts(planner, newcomer, spare, newcomer.dataset.whole)[:MOST_CUTS]
-            yield from filter(None, (self._prove(newcomer, cut) for cut in cuts if cut.inside not in tried))
-            if not cuts:
-                return
-            tried.update(cut.inside for cut in cuts)
-            spare[cuts[0].links] += -(-cuts[0].needed_bytes // max(1, len(cuts[0].links)))
-
-    def _prove(self, newcomer: Promise, cut: Cut) -> CutProof | None:
-        account, first = self._account(cut, newcomer), self._planner.first_round
-        # Promises claim no more than they have booked, so there is no proof once the links have had enough room.
-        short = np.flatnonzero(account.spare_bytes < cut.needed_bytes)
-        last_round = first + 1 + int(short[-1]) if len(short) else first
-        if last_round < newcomer.end_round:
-            return None
-        self._claim(account, cut.inside, last_round)
-        ends = np.maximum(account.ends, newcomer.end_round)
-        left_bytes = account.bookable_bytes[ends - first - 1] - account.totals_bytes
-        if not len(over := np.flatnonzero(left_bytes < cut.needed_bytes)):
-            return None
-        count, end_round = int(over[0]), int(ends[over[0]])
-        cut = cut._replace(free_bytes=max(0, int(left_bytes[count])))
-        return CutProof(cut, end_round, int(account.bookable_bytes[end_round - first - 1]), account.claims[:count])
-
-    def _account(self, cut: Cut, newcomer: Promise) -> _Account:
-        timetable, first = self._planner.timetable, self._planner.first_round
-        account = self._accounts.get(cut.inside)
-        if account is None or len(account.spare_bytes) != timetable.end_round - first:  # the timetable has grown
-            cells = cut.links, slice(first - timetable.origin, None)
-            bookable, booked = (rows[cells].sum(axis=0).cumsum() for rows in (timetable.bookable, timetable.booked))
-            account = self._accounts[cut.inside] = _Account(bookable, bookable - booked, {newcomer.dataset.id})
-        return account
-
-    def _claim(self, account: _Account, inside: frozenset[int], last_round: int) -> None:
-        start, stop = (bisect(self._due, round_, key=_END) for round_ in (account.until_round, last_round))
-        account.until_round = max(account.until_round, last_round)
-        for promise in self._due[start:stop]:
-            if inside.isdisjoint(promise.plan.served) or promise.dataset.id in account.datasets:
-                continue
-            if promise not in self._secured:
-                self._secured[promise] = secured(self._planner, promise)
-            if size_bytes := _crossing_bytes(promise, self._secured[promise], inside):
-                account.datasets.add(promise.dataset.id)
-                account.claims.append((promise.id, size_bytes))
-                account.ends.append(promise.end_round)
-                account.totals_bytes.append(account.totals_bytes[-1] + size_bytes)
+def _prove(planner: Planner, newcomer: Promise, cut: Cut, held: Callable[[Promise], Holdings]) -> CutProof | None:
+    timetable, first = planner.timetable, planner.first_round
+    cells = cut.links, slice(first - timetable.origin, None)
+    bookable = timetable.bookable[cells].sum(axis=0).cumsum()
+    # Promises claim no more than they have booked, so there is no proof once the links have had room for the newcomer.
+    short = np.flatnonzero(bookable - timetable.booked[cells].sum(axis=0).cumsum() < cut.needed_bytes)
+    last_round = first + 1 + int(short[-1]) if len(short) else first
+    if last_round < newcomer.end_round:
+        return None
+    due = (each for each in planner.promises.values() if each.end_round <= last_round)
+    bound_there = sorted((each for each in due if not cut.inside.isdisjoint(each.plan.served)), key=_END)
+    claims: list[tuple[str, int]] = []
+    total, bookable_by = 0, bookable.tolist()
+    datasets = {newcomer.dataset.id}  # two promises of one dataset may share a crossing
+    for promise in [newcomer, *bound_there]:
+        if promise.dataset.id not in datasets and (size_bytes := _crossing_bytes(promise, held(promise), cut.inside)):
+            datasets.add(promise.dataset.id)
+            claims.append((promise.id, size_bytes))
+            total += size_bytes
+        end_round = max(promise.end_round, newcomer.end_round)
+        if (left_bytes := bookable_by[end_round - first - 1] - total) < cut.needed_bytes:
+            return CutProof(cut._replace(free_bytes=max(0, left_bytes)), end_round, left_bytes + total, claims)
+    return None

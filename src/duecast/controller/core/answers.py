@@ -15,7 +15,7 @@ from duecast.model.dataset import Dataset
 from duecast.model.settings import Policy
 from duecast.model.units import as_datetime, format_size, format_time
 from duecast.planner.admission import ASAP, OFFER, admit, earliest, most_destinations
-from duecast.planner.cuts import Cut, CutProof, Prover, narrow_cuts
+from duecast.planner.cuts import Cut, CutProof, narrow_cuts
 from duecast.planner.planner import Planner
 from duecast.planner.plans import NO_PLAN, Plan, Promise
 from duecast.planner.policies import objection
@@ -45,20 +45,18 @@ class Answers:
         planner, finish = self._planner, Finish(self._planner, ask.dataset, ask.destinations)
         end_round = self._horizon if ask.deadline_s is None else min(self._horizon, finish.end_round(ask.deadline_s))
         promise = Promise(ask.id, ask.dataset, ask.destinations, end_round)
-        refusal, prover = self._obstacle(promise), Prover(planner)
+        refusal = self._obstacle(promise)
         if refusal is None:
             delay, planned = max(0, claimed_round - planner.first_round), None
             if ask.deadline_s is None:
-                planned = earliest(
-                    planner, replace(promise, end_round=0), self._horizon, ASAP._replace(delay=delay), prover
-                )
+                planned = earliest(planner, replace(promise, end_round=0), self._horizon, ASAP._replace(delay=delay))
             elif delay and claimed_round < end_round:
-                planned = most_destinations(planner, promise, ASAP._replace(delay=delay), prover)
+                planned = most_destinations(planner, promise, ASAP._replace(delay=delay))
             if planned and planned.destinations == promise.destinations:
                 promise.end_round = self._remember(planned).end_round
             elif delay:
                 return Refusal("no_plan_found", REPAIRING)
-            verdict = admit(planner, promise, self._offers.get(_offer_key(promise)), dry_run=dry_run, prover=prover)
+            verdict = admit(planner, promise, self._offers.get(_offer_key(promise)), dry_run=dry_run)
             if verdict.objection:
                 return Refusal("policy", f"policy: {verdict.objection}")
             if verdict:
@@ -68,7 +66,7 @@ class Answers:
                 verdict.proof if end_round < self._horizon or ask.deadline_s is None else None
             )  # time beyond it counts
             refusal = self._no_room(promise, ask.deadline_s or finish.promised_s(end_round), proof)
-        return msgspec.structs.replace(refusal, offer=self._offer(promise, finish, prover))
+        return msgspec.structs.replace(refusal, offer=self._offer(promise, finish))
 
     @property
     def _horizon(self) -> int:
@@ -146,10 +144,10 @@ class Answers:
             claims=tuple(Claim(*claim) for claim in proof.claims),
         )
 
-    def _offer(self, promise: Promise, finish: Finish, prover: Prover) -> Offer | None:
+    def _offer(self, promise: Promise, finish: Finish) -> Offer | None:
         planner, unable = self._planner, self._unable(promise)
-        later = None if unable else earliest(planner, promise, self._horizon, OFFER, prover)
-        fewer = most_destinations(planner, replace(promise, destinations=promise.destinations - unable), OFFER, prover)
+        later = None if unable else earliest(planner, promise, self._horizon, OFFER)
+        fewer = most_destinations(planner, replace(promise, destinations=promise.destinations - unable), OFFER)
         later, fewer = (each if each and self._allowed(each) else None for each in (later, fewer))
         if not (later or fewer):
             return None
