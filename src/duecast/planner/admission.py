@@ -13,6 +13,8 @@ from duecast.planner.policies import objection
 from duecast.planner.routing import QUICK, ROUGH, THOROUGH, Effort
 from duecast.planner.timetable import Limit
 
+FEW_PROMISES = 200
+"""Among more, a long search takes longer and finds less, so its failure counts for more."""
 MOST_TRIES = 6
 """Searches for fewer destinations."""
 
@@ -91,7 +93,7 @@ def _search(planner: Planner, promise: Promise, *, dry_run: bool) -> bool:
     found = book_making_room(planner, promise, promise.dataset.whole, limit)
     planner.recent_searches.spend(failed=not found)
     if not (found or dry_run):
-        planner.failed_searches.spend(failed=True)
+        planner.failed_searches.spend(failed=True, weight=max(1, len(planner.promises) / FEW_PROMISES))
     return found
 
 

@@ -22,9 +22,9 @@ class Ration:
     def lasts(self) -> bool:
         return self.spent < self.most
 
-    def spend(self, *, failed: bool) -> None:
+    def spend(self, *, failed: bool, weight: float = 1) -> None:
         """A search that succeeds is usually much shorter."""
-        self.spent += 1 if failed else 0.1
+        self.spent += weight * (1 if failed else 0.1)
 
 
 @dataclass
