@@ -5,7 +5,8 @@ guesses. Most figures were taken on one 32-core machine that other work kept bus
 
 ## The first version
 
-The first commit that does the whole job is **`2f4fa21`**. Later versions are measured against it. With real processes
+The first commit that does the whole job is **`2f4fa21`**. Later versions are measured against it
+([first-and-last.md](first-and-last.md)). With real processes
 and bytes, `rehearsal` (seed 1, speed-up 30, shaped links) passed the strict referee with 7.93 PB on time, 123 of 125
 requests accepted, no miss, and the simulator's answer to all 125. Answers took 20 ms at the median and 0.25 s at p99.
 
