@@ -67,6 +67,7 @@ Simulated, seed 1, in on-time destination-PB:
 | [lab-rehearsal.md](lab-rehearsal.md) | Making real movers do what the simulator says |
 | [lab-faults.md](lab-faults.md) | Random faults on real processes |
 | [separate-machines.md](separate-machines.md) | Power loss, partitions and `rehearsal` on separate machines |
+| [thousand-machines.md](thousand-machines.md) | 1,000 separate machines, with three faults at the peak |
 | [strict-judges.md](strict-judges.md) | Five loosened checks made strict again, what they then found, and fewer false alarms |
 | [outside-check.md](outside-check.md) | An independent check of the promises |
 

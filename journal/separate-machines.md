@@ -44,7 +44,42 @@ network with longer round trips this check will give false alarms.
 All 17 checks held, over 272,546 transfers and 1,425 replicas, and so did the outside referee's strict ones. The busiest
 links carried 96 chunks in a slot against the 95 that the plan assumes, at 1.045 bytes on the wire for each one. A site's
 busiest ten seconds took 39% of its two cores at the median. Scaled to real time, the fullest site would hold about 31 GB
-with its own source files, and the next 22 GB. The real-time run itself has not been made.
+with its own source files, and the next 22 GB.
+
+## `rehearsal` in real time
+
+The exact stand-in scale: 44 machines, 130 links of 10 Mbit/s, 100 MB for each TB, slots of five minutes, no faults, at
+cb329f5. One run; the last copy landed after 88 minutes. Most disks had 24 GB free, so every site got `--space 24GB`, and the
+simulator the same. Three sites were larger machines, and kept their source files in memory. Replicas were hashed as they
+landed, and removed when their request was over.
+
+| | Target | 44 machines | Simulator |
+|---|---|---|---|
+| missed destinations | none | **0 of 1,300**, and no false alarm | 0 of 1,418 |
+| the same answer | 95% | **91.2%, 114 of 125: missed** | |
+| accepted | | 113 | 122 |
+| on time | | 7.24 PB | 7.26 PB |
+| carried by the links | | 9.60 PB | 9.25 PB |
+| answers: median, p99, most | | 21, 133, 154 ms | |
+
+**Ten of the eleven differences seem to follow from the first.** Ten minutes in, the machines accepted a copy of 96 TB to seven
+sites, and landed it 12 minutes early. The simulator finds no plan for it, but does if its deadline is 150 s later, of 61
+minutes. That copy then took 40% of the disk at each destination, and ten requests that the simulator accepts were refused
+for lack of space, nine of them at `lax`. Given the 150 s, the simulator also refuses one request after another at `lax`, and
+more of them: 21 in all. So the limit on space turned one borderline answer into eleven. We had expected it to be harmless,
+since it cost the simulator only a few requests. The run that would meet the target probably needs larger disks; it was not made.
+
+**The audit and the outside referee both flagged one transfer of 256,918** as asked for before its sender held the chunk, by
+0.6 ms. The other checks held. The fault was in the evidence: the receiver's player had paused between reading its two
+clocks, so one reading of the offset was 1.98 ms where those before it were −1.16, and that reading dated this transfer. With
+theirs it is 2.5 ms after. A run on 12 machines showed the same, twice. The player now takes the closest of three readings
+(285eee4), and [later runs](thousand-machines.md) had it. This run's verdict stands as it was given.
+
+**Links slowed down with no fault: 40 times, to between 5.1 and 8.5 Mbit/s,** and promises were repaired 117 times. The
+movers measured correctly. On a busy site the shaper had dropped nothing, and a slow connection had a BBR estimate of
+1.9 Mbit/s, a least round trip of 1 ms and a present one of 133 ms. Our reading is that the flow in the other direction kept a
+queue in the shaper, because acknowledgements were not counted against its rate, and that this connection's acknowledgements
+waited in it. They are counted since 159ae28; [the runs after it](thousand-machines.md) say how much is left.
 
 ## Faults, on 17 machines
 
