@@ -11,7 +11,8 @@ take 40% from a link for two hours while requests go on arriving.
 | **0.15, the default** | no miss, no warning | 271 destinations missed, 737 warned | 529 PB | 750 | 359 |
 | 0.45 | not run | no miss, no warning | 518 | 705 | 295 |
 
-The volumes are from 3a5bed5 and 39a9697. The run on all links with the default shows that the test can fail.
+Since then a third of the reserve can be [lent](elbow-room.md). Both tests were repeated at b19e566 with the same result, the second
+with `--elbow-room 0`, which that setting now needs. The volumes are from 3a5bed5 and 39a9697. The run on all links with the default shows that the test can fail.
 
 **Why 0.15.** A site with four links loses a tenth of its capacity with 40% of one, and the smallest sites here have
 five. A round's reserve is then 3.6 chunks, which covers what is already on the wire. We did not try less: the fluid
@@ -54,4 +55,5 @@ stopped there. A test on real processes then showed it giving up three promises 
 room to a newcomer: a promise was tried before the others had made way. Now everything that was given up is tried once
 more at the end of the repair. The rule is greedy, and we have not measured it against an exact solve.
 
-With 40% gone from every link at the default reserve, the longest repair took 8.6 s. Newcomers get a no after 5 s.
+With 40% gone from every link at the default reserve, the longest repair took 8.6 s. For what newcomers get meanwhile, see
+[strict-judges.md](strict-judges.md).

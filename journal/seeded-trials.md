@@ -75,3 +75,5 @@ order of writes to a real disk, or in the use of etcd, is for the tests on real 
 checker holds a link's chunks to a declared failure, but does not watch probes, or rates under planned maintenance.
 
 Repeated on the final planner and movers, at 6a138c1: **0 of 10,000 seeds failed** (`python -m tests.seeded --seeds 10000`).
+
+The 10,000 seeds were run again at 67fc82e, with elbow room and the changes of the strict judges: none failed, in 614 s on 12 cores.
