@@ -1,10 +1,15 @@
 """Naming the fault behind a damaged promise."""
 
+import numpy as np
+
 from duecast.model.orders import rate_at
 from duecast.model.units import format_rate
 from duecast.planner.kernel import Ints
 from duecast.planner.planner import Planner
 from duecast.planner.plans import LINK, ROUND, Promise
+from duecast.planner.steiner import hops_from
+
+CROWDED_OUT = "repairs of other promises took the reserve"
 
 
 def fault_on(planner: Planner, bookings: Ints) -> str | None:
@@ -45,3 +50,12 @@ def why_not_landed(planner: Planner, promise: Promise, site: int) -> str:
         behind = f"link {planner.backbone.describe(left.bookings[0, LINK])} fell behind its orders"
         return fault_on(planner, left.bookings) or promise.cause or behind
     return promise.cause if left.short and promise.cause else f"site {name} has not put the files in place"
+
+
+def behind_crowding(planner: Planner, site: int) -> str:
+    """A miss must name a fault, also if the promise ran into none itself. So it is the one nearest to the site."""
+    backbone, links = planner.backbone, planner.timetable.links
+    hops = hops_from(backbone.graph, np.ones(links), backbone.mask([site]))[backbone.graph.head]
+    farthest_first = np.argsort(hops, kind="stable")[::-1]
+    fault = fault_on(planner, np.stack([farthest_first, np.full(links, planner.now_round)], axis=1))
+    return f"{fault}, and {CROWDED_OUT}" if fault else CROWDED_OUT

@@ -22,7 +22,7 @@ from typing import NamedTuple
 import numpy as np
 
 from duecast.planner.admission import fewer
-from duecast.planner.causes import fault_on, why_short
+from duecast.planner.causes import CROWDED_OUT, fault_on, why_short
 from duecast.planner.kernel import Bools
 from duecast.planner.making_room import book_making_room
 from duecast.planner.planner import Planner
@@ -114,7 +114,7 @@ def find_damaged(planner: Planner) -> list[Promise]:
     damaged = dict.fromkeys(promise for promise in planner.promises.values() if promise.given_up)
     for promise in crossing(planner, suspect):
         if len(hit := promise.plan.bookings[_hit(planner, promise, MILDEST)]):
-            promise.cause = fault_on(planner, hit) or promise.cause or "repairs of other promises took the reserve"
+            promise.cause = fault_on(planner, hit) or promise.cause or CROWDED_OUT
             damaged[promise] = None
     return list(damaged)
 

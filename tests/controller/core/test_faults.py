@@ -7,6 +7,8 @@ from duecast.model.chunks import span
 from duecast.model.errors import Invalid, Unavailable
 from duecast.model.orders import rate_at
 from duecast.model.units import as_datetime
+from duecast.planner.causes import CROWDED_OUT
+from duecast.planner.plans import NO_PLAN
 from tests.controller.core.stage import CALLER, RATE_BPS, START_S, Stage
 
 
@@ -386,3 +388,19 @@ def test_a_controller_that_hears_nobody_doubts_itself_before_it_calls_every_site
         stage.silent = set(silent)
         stage.wait(wait_s)
         assert len(stage.told("site_down")) == down
+
+
+def test_a_miss_names_the_nearest_fault_even_if_only_other_repairs_were_in_its_way() -> None:
+    stage = Stage("a-b b-c c-d d-e")
+    view = stage.promise("a", "b", 100, 120)
+    stage.declare("d-e", 0.5, failure=True)
+    stage.declare("b-c", 0.6, failure=True)
+    promise = stage.core.planner.promises[view.id]
+    with stage.core.planner.draft() as draft:
+        stage.core.planner.set_plan(promise, NO_PLAN)
+        assert stage.core.planner.keep(draft)
+    promise.cause = CROWDED_OUT
+    stage.now_s += 116
+    stage.core.tick(stage.now_s)
+    (warning,) = (event for event in stage.core.drain(stage.now_s).events if event.kind == "will_miss")
+    assert warning.detail == f"link c-b fell to 48 kbps, and {CROWDED_OUT}"

@@ -14,7 +14,7 @@ from duecast.model.api import Refusal, RequestState
 from duecast.model.errors import Invalid
 from duecast.model.orders import Duty, Holding
 from duecast.model.units import format_duration
-from duecast.planner.causes import why_not_landed
+from duecast.planner.causes import CROWDED_OUT, behind_crowding, why_not_landed
 from duecast.planner.planner import Planner
 from duecast.planner.plans import Promise
 from duecast.planner.repair import Outcome, is_hopeless
@@ -236,7 +236,7 @@ class Requests:
     def _warn(self, record: RequestRecord, site: int, cause: str, now_s: float) -> None:
         name = self._planner.backbone.names[site]
         if name not in record.warned and record.id not in self._unsaid.inherited:
-            record.warned[name] = cause
+            record.warned[name] = cause = behind_crowding(self._planner, site) if cause == CROWDED_OUT else cause
             expected_s = estimate_s(self._planner, self._orders.fill, self._planner.promises[record.id], site, now_s)
             self._outbox.tell(now_s, "will_miss", cause, request=record.id, site=name, estimate_s=expected_s)
             self._save(record)
