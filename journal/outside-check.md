@@ -286,3 +286,45 @@ starved of CPU; that was not proved. In no run was a replica wrong, a yes lost, 
 
 **Not checked:** a lead that loses its network or its store, since a site's movers share a host here; a real shared file
 system; buckets; and that an offer taken at once is accepted.
+
+## After the last fixes
+
+By someone who wrote none of the system or its tests, at 7f0a811. Each was run once. **Two of the six phases broke rules.** The
+first five ran side by side. `crews` ran beside two replays, which made most of its load, so it has still not run on a quiet machine.
+
+| Phase, seed | Accepted | Late destinations | Faults | Slowest answer | Load average | Rules broken |
+|---|---|---|---|---|---|---|
+| failover 21 | 163 of 251 | 0 of 459 | 14 | 3.6 s | 17 to 42 | none |
+| blackout 21 | 141 of 269 | 0 of 404 | 13 | 20.0 s | 17 to 42 | none |
+| unheard 21 | 188 of 311 | 0 of 570 | 17 | 3.6 s | 17 to 42 | none |
+| leaf 21 | 155 of 305 | 22 of 418 | 12 | 5.5 s | 12 to 42 | none |
+| storm 21 | 131 of 309 | 35 of 368 | 58 | 9.9 s | 11 to 42 | **three: findings 20 and 21** |
+| crews 3 | 103 of 233 | 10 of 298, all excused | 60 | 6.3 s | 11 to 75 | **three: findings 23 to 25** |
+
+In none was a replica wrong, a yes lost, a miss silent or a rate exceeded. The three replays with 200 faults were clean, and are in
+[strict-judges.md](strict-judges.md#the-runs).
+
+20. **Two misses named no fault.** A site was down, and a link was declared dead in the middle of a repair of 3.7 s, which cut two
+    destinations off. They were warned 13 s ahead, but with "repairs of other promises took the reserve". 96dbac2 is meant to mend
+    that; `storm` was not run on it.
+21. **One copy never landed,** and two relays kept its chunks. Its source found one chunk damaged, and nobody else had it. Very probably
+    the check did that: it flipped a bit 0.6 s before that tree's publication was answered, so "putting it back" spoilt what had been
+    published. The disks are gone, so that is not proved. The check was left as it is.
+22. **Nobody was told why,** which no rule noticed. The source reported the damage while the leader was frozen, and never again, so there
+    was no `site_trouble`. For 200 s the request blamed a link that had long recovered, and gave an estimate. Not fixed.
+23. **Five false alarms** of "fell behind its orders", while movers failed; four of them at a load of 25 to 30. As finding 14. Not fixed.
+24. **A follower lost a SIGTERM** that came in the instant its lead was killed. It followed the next lead until it was killed, 10 s later.
+    Probably its task group reported the lost lead in place of the cancellation. Finding 19 may have been this too.
+25. **One chunk seemed to be fetched twice.** The replica had been removed on request in between, just after a change of lead, and the
+    record of that left out its last chunk. So the record was wrong, and nothing was wasted.
+
+The changes to tests that only their authors had seen, by reading:
+
+| Change | As strict? |
+|---|---|
+| e6a7ff6, the failover test's backlog | Stricter: more load, and the busy slot must lie within the time of the faults. The backlog is cancelled, so its own landing is not checked. |
+| 20ed539 and e46dcb9, a proof's time to land | **Looser,** and made after failing runs, but exactly what promises.md now says and the controller always did. So the promise was weakened to fit the system: a window may be cut short by a destination outside the cut. No planted violation tests the window, and `duecast audit` would reject such a proof. |
+| c434255 to bd7082e, the stage, the seeded leader and the simulator | Yes. They follow the real shell, and no limit or assertion changed. But the crash point `answer-saved` now lies after the first commit, so only the seeded trials aim at a leader that dies between the second and its answer. No trial checks that a successor's no was necessary. |
+| 9c840c7 removes the test of a new lead's saved orders | Yes. The lead inherits that code, and `test_state.py` asserts the same. |
+| 285eee4, reading two clocks | Yes. It picks the tightest of three readings, blind to the verdict, and adds no tolerance. |
+| 7923b92, the shaper | Yes: the same bounds, both of a link's ports, and one more case. The counters now leave out a controller's traffic to the same machine, which is not the link's. |

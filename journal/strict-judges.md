@@ -84,14 +84,17 @@ other work kept it busy: the load average is given with each failure. A run that
 | `rehearsal` 1 | 7034bb3 | 69 of 125 | 0 of 696 | 0 | | clean |
 | `rehearsal` 1 | b7cdba5 | 66 | 12 of 654 | 0 | | clean |
 | `rehearsal` 1 | 1e73671 | 67 | 39 of 663 | 0 | | clean |
+| `rehearsal` 1 | 7f0a811; 96dbac2 for controllers started after the first 12 s | 69 | 0 of 690 | 0 | | clean (load 2 to 35) |
 | `rehearsal` 2 | ff5a389 | 70 | 0 of 694 | 0 | | the dead receiver's schedule |
 | `rehearsal` 2 | 6adc174 | 69 | 0 of 682 | 3 | | the crash that was dated early (load up to 108) |
 | `rehearsal` 2 | b7cdba5 | 69 | 0 of 682 | 0 | | the chunk that was dated after its `fsync` (load 35) |
 | `rehearsal` 2 | 1e73671 | 66 | 0 of 641 | 0 | | **16 chunks dated 0.54 to 0.82 s after their sender's crash** (load up to 144) |
+| `rehearsal` 2 | 7f0a811 | 61 | 0 of 609 | 0 | | clean (load up to 75; slowest answer 8.7 s) |
 | `tight` 1 | 7034bb3 | 97 of 292 | 48 of 355 | 65 | 67 | clean |
 | `tight` 1 | d02c01e | 95 | 55 of 348 | 15 | 74 | clean |
 | `tight` 1 | b7cdba5 | 100 | 54 of 360 | 18 | 54 | clean |
 | `tight` 1 | 1e73671 | 95 | 58 of 353 | 24 | 46 | clean |
+| `tight` 1 | 7f0a811 | 96 | 63 of 353 | 26 | 54 | clean (load 3 to 75) |
 | `tight` 2 | ff5a389 | | | | | the replay died |
 | `tight` 2 | 6adc174 | 89 | 62 of 319 | 19 | 64 | clean |
 | `tight` 2 | after b7cdba5 | 92 | 69 of 332 | 20 | 67 | clean |
@@ -111,7 +114,7 @@ Of `rehearsal`'s 51 late destinations, 49 were put down to one site that came ba
 | seed 21, with two commits, before and after the fix of the cause | blackout, twice. Neither run turned a yes into a no. | |
 
 So each replay and phase has been clean under the strict judges with its earlier seed, but no one version has been clean in all of them, and
-`rehearsal` with the fresh seed never was. Two failures are put down to the machine, and were neither fixed nor run again:
+`rehearsal` with the fresh seed only [in the last runs](outside-check.md#after-the-last-fixes), where `storm` and `crews` failed. Two earlier failures are put down to the machine, and were neither fixed nor run again:
 
 - **The 16 chunks.** In that run the median chunk took 0.45 s from ask to hash, where it otherwise takes 0.22 s. A mover that lags by
   more than half a second, but less than a pause, still dates a chunk too late for the judges.
