@@ -328,3 +328,7 @@ The changes to tests that only their authors had seen, by reading:
 | 9c840c7 removes the test of a new lead's saved orders | Yes. The lead inherits that code, and `test_state.py` asserts the same. |
 | 285eee4, reading two clocks | Yes. It picks the tightest of three readings, blind to the verdict, and adds no tolerance. |
 | 7923b92, the shaper | Yes: the same bounds, both of a link's ports, and one more case. The counters now leave out a controller's traffic to the same machine, which is not the link's. |
+
+**The allowance for landing was then taken out again.** The rule for proofs is as it was first written (014ecce), and the system was
+changed instead: it gives no proof whose window rests on a landing time. So `duecast audit` and this check agree again.
+On that code `crews` with seed 1 was run once, and every rule held, with 25 proofs.

@@ -64,15 +64,10 @@ def _flaw(facts: Facts, no: Ask, proof: Json) -> str | None:
 
 
 def _must_enter(view: Json, due: str, proof: Json) -> bool:
-    """The last round that can be booked ends less than two before the finish, less the slowest landing."""
-    landing_s = max(_landing_s(view["dataset"], site) for site in sites(view))
-    horizon_s = seconds(proof["end"]) + 2 * _ROUND_S + landing_s
+    """The last round that can be booked ends less than two before the finish, and before the files are created."""
+    horizon_s = seconds(proof["end"]) + 2 * _ROUND_S + view["dataset"]["files"] / _FILES_PER_S
     parted = view["source"] not in proof["sites"] and not sites(view).keys().isdisjoint(proof["sites"])
     return parted and seconds(view[due]) <= horizon_s
-
-
-def _landing_s(dataset: Json, site: str) -> float:
-    return float(dataset["files"] / _FILES_PER_S + 8 * dataset["packed_bytes"] / (RATE_BPS * len(_cut([site]))))
 
 
 def _cancelled_s(facts: Facts, yes: Ask) -> float:

@@ -224,3 +224,10 @@ def test_no_proof_is_given_for_a_deadline_beyond_the_horizon() -> None:
     refusal = Stage("a-b", horizon_slots=10).ask("a", "b", 4000, 10**6).refusal
     assert refusal
     assert (refusal.kind, refusal.proof) == ("no_plan_found", None)
+
+
+def test_no_proof_leans_on_the_time_that_files_take_to_land() -> None:
+    stage = Stage("a-b", files_per_s=100)
+    refusal = stage.submit(stage.publish("a", 800, files=2000), "b", 120).refusal
+    assert refusal
+    assert (refusal.kind, refusal.proof) == ("no_plan_found", None)

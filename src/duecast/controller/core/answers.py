@@ -8,6 +8,7 @@ from typing import NamedTuple
 import msgspec
 
 from duecast.controller.core.capacity import Capacity
+from duecast.controller.core.records import RequestRecord
 from duecast.controller.core.sites import Sites
 from duecast.controller.core.terms import Finish
 from duecast.model.api import Claim, Offer, Proof, Refusal
@@ -36,8 +37,11 @@ class Ask(NamedTuple):
 
 
 class Answers:
-    def __init__(self, planner: Planner, capacity: Capacity, sites: Sites) -> None:
+    def __init__(
+        self, planner: Planner, capacity: Capacity, sites: Sites, requests: Mapping[str, RequestRecord]
+    ) -> None:
         self._planner, self._capacity, self._sites, self._names = planner, capacity, sites, planner.backbone.names
+        self._requests = requests
         self._offers: OrderedDict[tuple[int, frozenset[int], int], Plan] = OrderedDict()
 
     def answer(self, ask: Ask, *, dry_run: bool, claimed_round: int = 0) -> float | Refusal:
@@ -62,10 +66,7 @@ class Answers:
             if verdict:
                 as_asked = ask.deadline_s is not None and promise.end_round == finish.end_round(ask.deadline_s)
                 return ask.deadline_s if ask.deadline_s and as_asked else finish.promised_s(promise.end_round)
-            proof = (
-                verdict.proof if end_round < self._horizon or ask.deadline_s is None else None
-            )  # time beyond it counts
-            refusal = self._no_room(promise, ask.deadline_s or finish.promised_s(end_round), proof)
+            refusal = self._no_room(promise, ask.deadline_s or finish.promised_s(end_round), verdict.proof)
         return msgspec.structs.replace(refusal, offer=self._offer(promise, finish))
 
     @property
@@ -105,7 +106,7 @@ class Answers:
             return Refusal("too_soon", f"nothing can be planned, sent and verified by {format_time(deadline_s)}")
         window = planner.window(promise.end_round)
         cuts = [proof.cut] if proof else narrow_cuts(planner, promise, window, promise.dataset.whole)
-        proof = proof if proof and self._is_firm(proof) else None
+        proof = proof if proof and self._is_firm(proof) and self._covers(proof, deadline_s) else None
         if not cuts:
             return Refusal(
                 "no_plan_found", f"no plan was found that reaches every destination by {format_time(deadline_s)}"
@@ -119,6 +120,11 @@ class Answers:
         if proof:
             return Refusal("does_not_fit", reason, bottleneck, self._as_proof(proof))
         return Refusal("no_plan_found", f"no plan was found: as things are booked, {reason}", bottleneck)
+
+    def _covers(self, proof: CutProof, deadline_s: float) -> bool:
+        """Its window must not lean on the horizon, or on the time that files take to land, which nobody can check."""
+        last_s = max([deadline_s, *(self._requests[id_].due_s for id_, _ in proof.claims)])
+        return last_s <= (proof.end_round + 2) * self._planner.settings.round_s
 
     def _is_firm(self, proof: CutProof) -> bool:
         """It rests on no fault, which may end at any moment, and claims no chunk that may have arrived unreported."""

@@ -60,7 +60,7 @@ class Core:
         self._catalogue = Catalogue(planner, self._sites, self._orders, self._outbox, saved)
         self._requests = Requests(planner, self._sites, self._orders, self._outbox, self._unsaid)
         self._replanner = Replanner(planner, self._sites, self._capacity, self._orders, self._requests)
-        self._answers = Answers(planner, self._capacity, self._sites)
+        self._answers = Answers(planner, self._capacity, self._sites, self._requests.by_id)
         self._requests.restore(saved)
         self._links.changed(self._capacity.touched, now_s)
         self._outbox.tell(now_s, "leader", f"term {term} takes over {len(planner.promises)} active requests")
