@@ -1,6 +1,6 @@
 PYTHON ?= python3
 BIN := .venv/bin
-CORES := $(shell getconf _NPROCESSORS_ONLN)
+CORES := $(shell nproc)
 # A cluster test runs a dozen processes in real time, so each gets about eight cores.
 CLUSTER_JOBS := $(shell echo $$(( ($(CORES) + 7) / 8 )))
 
@@ -25,7 +25,7 @@ lint: install
 	$(BIN)/lint-imports
 
 test: lint
-	$(BIN)/pytest -n auto --maxprocesses 12 -m "not cluster"
+	$(BIN)/pytest -n $(CORES) --maxprocesses 12 -m "not cluster"
 	$(BIN)/pytest -n $(CLUSTER_JOBS) -m cluster
 
 # Needs uv. Keeps the present pins where it can.
