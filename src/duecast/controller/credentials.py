@@ -1,10 +1,9 @@
 """Who may come in, and how this controller proves who it is. Both can be read again while it runs."""
 
-import hashlib
 import logging
 import ssl
 
-from duecast.config import Cluster, Role, TokenEntry, load_cluster
+from duecast.config import Cluster, Role, TokenEntry, load_cluster, token_hash
 from duecast.controller.errors import Unauthenticated
 from duecast.model.errors import Denied, Invalid
 from duecast.net import tls
@@ -38,7 +37,7 @@ class Credentials:
     def authenticate(self, authorization: str | None) -> TokenEntry:
         scheme, _, token = (authorization or "").partition(" ")
         # Looking up a hash leaks no timing that would help to guess a token.
-        entry = self._tokens.get(hashlib.sha256(token.strip().encode(errors="replace")).hexdigest())
+        entry = self._tokens.get(token_hash(token.strip()))
         if scheme.lower() != "bearer" or entry is None:
             raise Unauthenticated("Authorization: the bearer token is missing, or not known to this cluster")
         return entry

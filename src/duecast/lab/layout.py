@@ -1,6 +1,5 @@
 """What a lab's daemons are called, where its files lie, and the cluster files that describe it."""
 
-import hashlib
 import random
 import socket
 from collections.abc import Iterator, Mapping
@@ -139,8 +138,7 @@ class Blueprint(NamedTuple):
             sites=tuple(self._site(site, addresses) for site in self.topology.sites),
             links=tuple(config.LinkEntry(link.a, link.b, f"{link.rate_bps}bps") for link in self.topology.links),
             tokens=tuple(
-                config.TokenEntry(role, role, hashlib.sha256(token.encode()).hexdigest())
-                for role, token in self.tokens.items()
+                config.TokenEntry(role, role, config.token_hash(token)) for role, token in self.tokens.items()
             ),
             settings=self._settings(),
             policy=self._policy(),

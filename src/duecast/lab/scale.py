@@ -12,7 +12,7 @@ from importlib import resources
 from msgspec import Struct
 from msgspec.structs import replace
 
-from duecast.lab.replay.clock import ScenarioClock
+from duecast.lab.clock import ScenarioClock
 from duecast.model.scenario import Scenario, parse_scenario
 from duecast.model.settings import Settings
 from duecast.model.topology import Topology

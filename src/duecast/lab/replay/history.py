@@ -9,8 +9,8 @@ import msgspec
 from msgspec.structs import replace
 
 from duecast.audit.run import Injection, RunFolder
+from duecast.lab.clock import ScenarioClock
 from duecast.lab.records import Line, read_record, whole_schedules
-from duecast.lab.replay.clock import ScenarioClock
 from duecast.lab.replay.copies import Answer
 from duecast.lab.replay.unwritten import LinkSlot, unwritten_schedules
 from duecast.lab.scale import Miniature

@@ -7,8 +7,8 @@ from typing import TypeVar
 
 from duecast.audit.run import RunFolder
 from duecast.client import AsyncClient
+from duecast.lab.clock import ScenarioClock
 from duecast.lab.layout import Layout
-from duecast.lab.replay.clock import ScenarioClock
 from duecast.lab.scale import Miniature
 from duecast.model.errors import Unavailable
 
