@@ -26,8 +26,9 @@ from duecast.model.api import Publication
 from duecast.model.dataset import Dataset, chunk_bytes_for
 from duecast.model.orders import INVITATION, KNOCK, Fetch, Holding, Inventory, Orders
 from duecast.mover.control import pause_s
-from duecast.mover.dialer import cut, first_to_end
+from duecast.mover.dialer import cut
 from duecast.net import tls
+from duecast.net.tasks import first_to_end
 
 
 class StandIn:

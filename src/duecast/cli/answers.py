@@ -11,6 +11,7 @@ from rich.text import Text
 
 from duecast.cli import screens, words
 from duecast.cli.exits import Exit
+from duecast.cli.options import Patience
 from duecast.cli.session import Session, print_to
 from duecast.cli.values import write_time
 from duecast.model.api import Refusal, RequestView
@@ -51,8 +52,9 @@ def tell_refused_request(session: Session, view: RequestView, to: Sequence[str] 
     tell_refusal(session, view.refusal, command, to or [each.site for each in view.destinations], timing)
 
 
-async def follow(session: Session, view: RequestView, timeout_s: float | None, *, through_miss: bool) -> Exit:
+async def follow(session: Session, view: RequestView, patience: Patience) -> Exit:
     """Waits until the request ends or will miss, and then answers with its last view."""
+    timeout_s, through_miss = patience
     try:
         with _progress(session, view) as update:
             async with asyncio.timeout(timeout_s), aclosing(session.client.watch(view)) as views:

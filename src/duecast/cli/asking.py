@@ -6,7 +6,7 @@ from rich.text import Text
 from duecast.cli import answers, screens, words
 from duecast.cli.completion import complete_site
 from duecast.cli.exits import Exit
-from duecast.cli.options import through_miss_option, timeout_option
+from duecast.cli.options import Patience, patience_options
 from duecast.cli.session import Session, connected
 from duecast.cli.terms import Asked, terms_options
 from duecast.cli.values import read_labels, read_name, read_place
@@ -48,8 +48,7 @@ async def publish(session: Session, place: str, name: str | None) -> None:
 @_label_option
 @_key_option
 @click.option("--wait", is_flag=True, help="Follow the copy to its end.")
-@timeout_option
-@through_miss_option
+@patience_options
 @connected
 async def submit(
     session: Session,
@@ -58,8 +57,7 @@ async def submit(
     labels: tuple[str, ...],
     key: str | None,
     wait: bool,
-    timeout_s: float | None,
-    through_miss: bool,
+    patience: Patience,
 ) -> Exit:
     """Ask for a published dataset at other sites by a deadline.
 
@@ -68,8 +66,8 @@ async def submit(
     \b
       duecast submit ranker --to europe,syd --within 6h
     """
-    wait = wait or timeout_s is not None or through_miss
-    return await _submit(session, asked.submission(dataset, read_labels(labels)), key, wait, timeout_s, through_miss)
+    wait = wait or patience != Patience()
+    return await _submit(session, asked.submission(dataset, read_labels(labels)), key, patience if wait else None)
 
 
 @click.command()
@@ -79,8 +77,7 @@ async def submit(
 @_label_option
 @_key_option
 @click.option("--wait/--no-wait", default=True, help="Follow the copy to its end (the default), or stop at the answer.")
-@timeout_option
-@through_miss_option
+@patience_options
 @connected
 async def copy(
     session: Session,
@@ -90,8 +87,7 @@ async def copy(
     labels: tuple[str, ...],
     key: str | None,
     wait: bool,
-    timeout_s: float | None,
-    through_miss: bool,
+    patience: Patience,
 ) -> Exit:
     """Publish, submit, and follow the copy until it has landed.
 
@@ -105,7 +101,7 @@ async def copy(
     await session.client.quote(asked.question(read_place(place)[0], 1))
     dataset = await _publish(session, place, name)
     session.say(_published(dataset))
-    return await _submit(session, asked.submission(dataset.id, checked_labels), key, wait, timeout_s, through_miss)
+    return await _submit(session, asked.submission(dataset.id, checked_labels), key, patience if wait else None)
 
 
 @click.command()
@@ -147,18 +143,12 @@ def _published(dataset: Dataset) -> Text:
     return Text.assemble("Published ", (dataset.folder, "bold"), f": {contents}.")
 
 
-async def _submit(
-    session: Session,
-    submission: Submission,
-    key: str | None,
-    wait: bool,
-    timeout_s: float | None,
-    through_miss: bool,
-) -> Exit:
+async def _submit(session: Session, submission: Submission, key: str | None, patience: Patience | None) -> Exit:
+    """Without `patience` it stops at the answer."""
     view = await session.client.submit(submission, key)
-    if view.refusal is None and wait:
+    if view.refusal is None and patience is not None:
         session.say(screens.acceptance(view, session.now()))
-        return await answers.follow(session, view, timeout_s, through_miss=through_miss)
+        return await answers.follow(session, view, patience)
     if view.refusal is None:
         hint = Text(f"Follow it with `duecast wait {view.id}`.", "dim")
         # A repeated key can bring back a request that has ended since, or is in trouble.

@@ -11,19 +11,18 @@ from rich.text import Text
 from duecast.audit import Report, audit_history_file, audit_run
 from duecast.audit.report import Score
 from duecast.cli.exits import Exit
-from duecast.cli.options import json_option
+from duecast.cli.options import EXISTING_FILE, json_option
 from duecast.model.errors import Invalid
 from duecast.model.scenario import parse_scenario
 from duecast.model.units import TB, format_duration, format_size
 
-_FILE = click.Path(exists=True, dir_okay=False, path_type=Path)
 _COLOURS = {"kept": "green", "broken": "bold red", "no evidence": "dim"}
 
 
 @click.command()
 @click.argument("run", required=False, type=click.Path(exists=True, file_okay=False, path_type=Path))
-@click.option("--scenario", type=_FILE, help="The scenario of a simulated run.")
-@click.option("--history", type=_FILE, help="The history of a simulated run.")
+@click.option("--scenario", type=EXISTING_FILE, help="The scenario of a simulated run.")
+@click.option("--history", type=EXISTING_FILE, help="The history of a simulated run.")
 @json_option
 def audit(run: Path | None, scenario: Path | None, history: Path | None, as_json: bool) -> None:
     """Check a run against the promises, from outside, and score it.
@@ -36,6 +35,11 @@ def audit(run: Path | None, scenario: Path | None, history: Path | None, as_json
         report = audit_history_file(parse_scenario(scenario.read_bytes()), history)
     else:
         raise Invalid("RUN", "give either the folder of a run, or both --scenario and --history")
+    tell_verdict(report, as_json=as_json)
+
+
+def tell_verdict(report: Report, *, as_json: bool = False) -> None:
+    """Ends the command with an error if a promise was broken."""
     if as_json:
         click.echo(msgspec.json.encode(msgspec.structs.asdict(report) | {"broken": report.broken}))
     else:

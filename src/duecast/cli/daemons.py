@@ -2,7 +2,6 @@
 
 import asyncio
 import logging
-import signal
 from collections.abc import Collection, Coroutine
 from pathlib import Path
 
@@ -11,6 +10,7 @@ import click
 from duecast.cli.options import cluster_option, find_cluster
 from duecast.model.errors import DuecastError, Invalid
 from duecast.net.logs import log_to_stderr
+from duecast.net.tasks import until_signalled
 
 _log_level_option = click.option(
     "--log-level",
@@ -76,13 +76,3 @@ def _serve(daemon: Coroutine[object, object, object], log_level: str) -> None:
         asyncio.run(until_signalled(daemon))
     except OSError as error:  # at start-up, mostly: an address in use, or a store that cannot be made
         raise DuecastError(str(error)) from error
-
-
-async def until_signalled(daemon: Coroutine[object, object, object]) -> None:
-    """The first signal cancels the daemon, which cleans up. A second one interrupts that."""
-    task = asyncio.create_task(daemon)
-    for number in signal.SIGTERM, signal.SIGINT:
-        asyncio.get_running_loop().add_signal_handler(number, task.cancel)
-    await asyncio.wait([task])
-    if not task.cancelled():
-        task.result()

@@ -7,7 +7,7 @@ from typing import TYPE_CHECKING
 
 import click
 
-from duecast.cli.exits import Exit
+from duecast.cli.options import EXISTING_FILE, FOLDER
 from duecast.model.errors import Invalid
 from duecast.model.scenario import parse_scenario
 from duecast.model.units import format_duration, parse_duration_s
@@ -15,8 +15,6 @@ from duecast.model.units import format_duration, parse_duration_s
 if TYPE_CHECKING:
     from duecast.lab.replay.player import Progress
 
-_SCENARIO = click.Path(exists=True, dir_okay=False, path_type=Path)
-_FOLDER = click.Path(file_okay=False, path_type=Path)
 _loopback_option = click.option("--loopback", is_flag=True, help="Use no namespaces, and leave the links unshaped.")
 
 
@@ -26,9 +24,9 @@ def lab() -> None:
 
 
 @lab.command()
-@click.argument("scenario", required=False, type=_SCENARIO)
+@click.argument("scenario", required=False, type=EXISTING_FILE)
 @click.option("--slot", default="10s", show_default=True, metavar="DURATION", help="How often the plan is made anew.")
-@click.option("--folder", type=_FOLDER, help="Keep the logs here. Default: a temporary folder, deleted at the end.")
+@click.option("--folder", type=FOLDER, help="Keep the logs here. Default: a temporary folder, deleted at the end.")
 @_loopback_option
 def up(scenario: Path | None, slot: str, folder: Path | None, loopback: bool) -> None:
     """Start a cluster, and run it until Ctrl-C.
@@ -51,10 +49,10 @@ def up(scenario: Path | None, slot: str, folder: Path | None, loopback: bool) ->
 
 
 @lab.command()
-@click.argument("scenario", type=_SCENARIO)
+@click.argument("scenario", type=EXISTING_FILE)
 @click.option("--speedup", type=click.FloatRange(0, min_open=True), default=30, show_default=True, metavar="K")
 @click.option("--history", type=click.Path(dir_okay=False, path_type=Path), help="Write the history here as well.")
-@click.option("--run", "folder", type=_FOLDER, help="The folder to leave for `duecast audit`. Default: HISTORY.run")
+@click.option("--run", "folder", type=FOLDER, help="The folder to leave for `duecast audit`. Default: HISTORY.run")
 @click.option("--faults", type=click.IntRange(0), default=0, help="Add this many random faults.")
 @click.option("--seed", type=int, default=1, show_default=True, help="Of the random faults.")
 @_loopback_option
@@ -67,7 +65,7 @@ def replay(
     """
     from duecast.audit import audit_run
     from duecast.audit.run import RunFolder
-    from duecast.cli.audit import print_report
+    from duecast.cli.audit import tell_verdict
     from duecast.lab import guide
     from duecast.lab.replay import player
     from duecast.lab.scale import Miniature
@@ -82,9 +80,7 @@ def replay(
         history.parent.mkdir(parents=True, exist_ok=True)
         shutil.copyfile(run.history, history)
     click.echo(f"\nThe run is in {run.path}.\n", err=True)
-    print_report(report := audit_run(run.path))
-    if report.broken:
-        raise SystemExit(Exit.ERROR)
+    tell_verdict(audit_run(run.path))
 
 
 @lab.command()

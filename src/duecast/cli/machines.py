@@ -7,17 +7,14 @@ from pathlib import Path
 
 import click
 
-from duecast.cli.daemons import until_signalled
-from duecast.cli.exits import Exit
-from duecast.cli.options import cluster_option, find_cluster
+from duecast.cli.options import EXISTING_FILE, FOLDER, cluster_option, find_cluster
 from duecast.model.errors import DuecastError, Invalid, ungrouped
 from duecast.model.scenario import parse_scenario
 from duecast.model.units import parse_rate_bps, parse_size_bytes
+from duecast.net.tasks import until_signalled
 
-_FILE = click.Path(exists=True, dir_okay=False, path_type=Path)
-_FOLDER = click.Path(file_okay=False, path_type=Path)
-_kit_option = click.option("--kit", "folder", type=_FOLDER, required=True, help="The folder that every machine gets.")
-_pieces_option = click.option("--pieces", type=_FOLDER, required=True, help="The folder for the evidence.")
+_kit_option = click.option("--kit", "folder", type=FOLDER, required=True, help="The folder that every machine gets.")
+_pieces_option = click.option("--pieces", type=FOLDER, required=True, help="The folder for the evidence.")
 
 
 @click.group()
@@ -26,8 +23,10 @@ def machines() -> None:
 
 
 @machines.command()
-@click.argument("scenario", type=_FILE)
-@click.option("--hosts", type=_FILE, required=True, help="Of the timekeeper, 3 members, 3 controllers and the sites.")
+@click.argument("scenario", type=EXISTING_FILE)
+@click.option(
+    "--hosts", type=EXISTING_FILE, required=True, help="Of the timekeeper, 3 members, 3 controllers and the sites."
+)
 @click.option("--speedup", type=click.FloatRange(0, min_open=True), default=1, show_default=True, metavar="K")
 @click.option("--port", type=click.IntRange(1, 65000), default=7400, show_default=True, help="The first on each host.")
 @click.option("--space", metavar="SIZE", help="What each site may store. Default: its disk.")
@@ -91,14 +90,14 @@ def timekeeper(folder: Path, pieces: Path) -> None:
 @machines.command()
 @_kit_option
 @_pieces_option
-@click.option("--faults", type=_FILE, help="The faults that you injected, as JSON lines with Unix times.")
-@click.option("--run", "path", type=_FOLDER, required=True, help="The folder to leave for `duecast audit`.")
+@click.option("--faults", type=EXISTING_FILE, help="The faults that you injected, as JSON lines with Unix times.")
+@click.option("--run", "path", type=FOLDER, required=True, help="The folder to leave for `duecast audit`.")
 @click.option("--history", type=click.Path(dir_okay=False, path_type=Path), help="Write the history here as well.")
 def gather(folder: Path, pieces: Path, faults: Path | None, path: Path, history: Path | None) -> None:
     """Merge every machine's evidence, and audit the run. Exits with 1 if a promise was broken."""
     from duecast.audit import audit_run
     from duecast.audit.run import RunFolder
-    from duecast.cli.audit import print_report
+    from duecast.cli.audit import tell_verdict
     from duecast.lab.machines.gather import gather
     from duecast.lab.machines.kit import Kit
 
@@ -106,9 +105,7 @@ def gather(folder: Path, pieces: Path, faults: Path | None, path: Path, history:
     if history:
         shutil.copyfile(run.history, history)
     click.echo(f"The run is in {path}. Every site knew the time to within {error_s * 1000:.1f} ms.\n", err=True)
-    print_report(report := audit_run(path))
-    if report.broken:
-        raise SystemExit(Exit.ERROR)
+    tell_verdict(audit_run(path))
 
 
 def _run(part: Coroutine[object, object, None]) -> None:

@@ -1,6 +1,9 @@
 """The options that many commands share."""
 
+import functools
+from collections.abc import Callable
 from pathlib import Path
+from typing import Any, NamedTuple
 
 import click
 
@@ -9,6 +12,9 @@ from duecast.model.errors import Invalid
 from duecast.model.units import parse_duration_s
 
 DEFAULT_CLUSTER_FILES = (Path("cluster.toml"), Path("/etc/duecast/cluster.toml"))
+
+EXISTING_FILE = click.Path(exists=True, dir_okay=False, path_type=Path)
+FOLDER = click.Path(file_okay=False, path_type=Path)
 
 
 def find_cluster(path: Path | None) -> Cluster:
@@ -39,14 +45,29 @@ json_option = click.option(
     "--json", "as_json", is_flag=True, is_eager=True, callback=_remember_json, help="Print JSON, for programs."
 )
 
-timeout_option = click.option(
-    "--timeout",
-    "timeout_s",
-    metavar="DURATION",
-    callback=lambda _, __, text: None if text is None else parse_duration_s(text, "--timeout"),
-    help="Stop waiting after this long, with exit code 5. The copy goes on.",
-)
 
-through_miss_option = click.option(
-    "--through-miss", is_flag=True, help="Go on waiting when a destination will miss, instead of ending at once."
-)
+class Patience(NamedTuple):
+    """How long a command follows a request. By default, until it has ended or will miss."""
+
+    timeout_s: float | None = None
+    through_miss: bool = False
+
+
+def patience_options(command: Callable[..., None]) -> Callable[..., None]:
+    """Gives the command `patience`."""
+
+    @click.option(
+        "--timeout",
+        "timeout_s",
+        metavar="DURATION",
+        callback=lambda _, __, text: None if text is None else parse_duration_s(text, "--timeout"),
+        help="Stop waiting after this long, with exit code 5. The copy goes on.",
+    )
+    @click.option(
+        "--through-miss", is_flag=True, help="Go on waiting when a destination will miss, instead of ending at once."
+    )
+    @functools.wraps(command)
+    def callback(timeout_s: float | None, through_miss: bool, **others: Any) -> None:
+        command(patience=Patience(timeout_s, through_miss), **others)
+
+    return callback

@@ -10,7 +10,7 @@ from rich.table import Table
 
 from duecast.cli import answers, screens, words
 from duecast.cli.exits import Exit
-from duecast.cli.options import through_miss_option, timeout_option
+from duecast.cli.options import Patience, patience_options
 from duecast.cli.session import Session, connected, print_to
 from duecast.model.api import RequestState, RequestView
 from duecast.model.units import format_size
@@ -81,10 +81,9 @@ async def show(session: Session, request: str) -> None:
 
 @click.command()
 @click.argument("request")
-@timeout_option
-@through_miss_option
+@patience_options
 @connected
-async def wait(session: Session, request: str, timeout_s: float | None, through_miss: bool) -> Exit:
+async def wait(session: Session, request: str, patience: Patience) -> Exit:
     """Follow a request until it has landed, or will miss.
 
     It outlasts a failover. If no controller answers as the promise nears, it reports the miss itself.
@@ -95,7 +94,7 @@ async def wait(session: Session, request: str, timeout_s: float | None, through_
         return Exit.REFUSED
     if not session.as_json:
         session.say(screens.headline(view))
-    return await answers.follow(session, view, timeout_s, through_miss=through_miss)
+    return await answers.follow(session, view, patience)
 
 
 @click.command()

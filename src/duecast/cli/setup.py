@@ -1,6 +1,5 @@
 """Making a cluster's certificates and tokens."""
 
-import hashlib
 import json
 import secrets
 import tomllib
@@ -12,7 +11,7 @@ import msgspec
 import tomli_w
 
 from duecast.cli.options import cluster_option, find_cluster, json_option
-from duecast.config import Cluster, Role, TokenEntry
+from duecast.config import Cluster, Role, TokenEntry, token_hash
 from duecast.model.errors import Invalid
 
 
@@ -56,12 +55,12 @@ def token(name: str, role: Role, tenant: str, add: bool, cluster_file: Path | No
       export DUECAST_TOKEN=$(duecast token alice --role admin --add)
     """
     secret = f"duecast_{secrets.token_urlsafe(32)}"
-    entry = msgspec.to_builtins(TokenEntry(name, role, hashlib.sha256(secret.encode()).hexdigest(), tenant))
+    entry = msgspec.to_builtins(TokenEntry(name, role, token_hash(secret), tenant))
     table = f"[[tokens]]\n{tomli_w.dumps(entry)}"
     if add:
         cluster = find_cluster(cluster_file)
         _append(cluster, table)
-        click.echo(f"Added {name} ({role}) to {cluster.path}. Controllers read it when they start.", err=True)
+        click.echo(f"Added {name} ({role}) to {cluster.path}. Controllers read it on SIGHUP.", err=True)
     elif not as_json:
         click.echo(f"Add this to the cluster file:\n\n{table}\nThe token, which is never shown again:", err=True)
     click.echo(json.dumps({"token": secret, "entry": entry}) if as_json else secret)

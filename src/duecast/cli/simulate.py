@@ -7,7 +7,7 @@ import click
 import msgspec
 from msgspec.structs import replace
 
-from duecast.cli.options import json_option
+from duecast.cli.options import EXISTING_FILE, json_option
 from duecast.model.errors import Invalid
 from duecast.model.scenario import Scenario, ScenarioLink, parse_scenario
 from duecast.model.settings import Policy, Settings
@@ -18,7 +18,7 @@ if TYPE_CHECKING:
 
 
 @click.command()
-@click.argument("file", metavar="SCENARIO", type=click.Path(exists=True, dir_okay=False, path_type=Path))
+@click.argument("file", metavar="SCENARIO", type=EXISTING_FILE)
 @click.option("--history", type=click.File("wb", lazy=False), help="Write what happened here, for `duecast audit`.")
 @click.option("--report", type=click.File("w", "utf-8", lazy=False), help="Write a page of HTML with plots here.")
 @click.option(

@@ -12,6 +12,7 @@ from pathlib import Path
 
 from duecast.lab.namespaces import Namespace, die_with_parent
 from duecast.net.logs import log_to_stderr
+from duecast.net.tasks import until_signalled
 
 _STDOUT, _STDERR = 1, 2
 
@@ -72,15 +73,8 @@ def _run_child(work: Callable[[], object], log: Path, namespace: Namespace | Non
 
 def run_daemon(daemon: Coroutine[None, None, None]) -> None:
     """As the `duecast` command would: log to stderr, and stop cleanly on SIGTERM."""
-
-    async def until_stopped() -> None:
-        task = asyncio.ensure_future(daemon)
-        asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, task.cancel)
-        with suppress(asyncio.CancelledError):
-            await task
-
     log_to_stderr()
-    asyncio.run(until_stopped())
+    asyncio.run(until_signalled(daemon))
 
 
 def skew_clock(offset_s: float) -> None:

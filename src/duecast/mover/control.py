@@ -23,9 +23,10 @@ from duecast.model.orders import INVITATION, KNOCK, Orders
 from duecast.model.settings import MESSAGES_PER_S, Settings
 from duecast.mover import protocol
 from duecast.mover.core.state import MoverCore
-from duecast.mover.dialer import Dialer, cut, first_to_end, is_acknowledged
+from duecast.mover.dialer import Dialer, cut, is_acknowledged
 from duecast.mover.inbox import Inbox
 from duecast.mover.tunnel import tunnel
+from duecast.net.tasks import first_to_end
 
 log = logging.getLogger(__name__)
 

@@ -7,8 +7,7 @@ import socket
 import struct
 import termios
 import time
-from collections.abc import Coroutine, Iterator
-from typing import Any
+from collections.abc import Iterator
 
 from aiohttp import ClientSession, ClientWebSocketResponse, web
 from yarl import URL
@@ -19,6 +18,7 @@ from duecast.mover.link import PATH, Link
 from duecast.mover.protocol import MAX_FRAME_BYTES
 from duecast.net import tls
 from duecast.net.sockets import connect
+from duecast.net.tasks import at_most
 
 MAX_ORDERS_BYTES = 64 << 20
 
@@ -99,19 +99,4 @@ async def cut(connection: Link | ClientWebSocketResponse | web.WebSocketResponse
     if isinstance(connection, Link):
         connection.abort()
     elif isinstance(connection, ClientWebSocketResponse) or connection.prepared:  # or it left during the handshake
-        with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(0.1):  # not wait_for, which in Python 3.11 can swallow a cancellation
-                await connection.close()
-
-
-async def first_to_end(*jobs: Coroutine[Any, Any, object]) -> None:
-    """Runs them until one returns or raises, and cancels the rest."""
-    tasks = [asyncio.create_task(job) for job in jobs]
-    try:
-        done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
-    finally:
-        for task in tasks:
-            task.cancel()
-        await asyncio.gather(*tasks, return_exceptions=True)
-    for task in done:
-        task.result()
+        await at_most(0.1, connection.close())

@@ -8,11 +8,12 @@ from collections.abc import Callable
 from duecast.model.errors import Invalid
 from duecast.mover import protocol
 from duecast.mover.core.state import MoverCore
-from duecast.mover.dialer import Dialer, cut, first_to_end
+from duecast.mover.dialer import Dialer, cut
 from duecast.mover.inbox import Inbox
 from duecast.mover.link import Link
 from duecast.mover.protocol import Filler, Have, Piece, Pong, Refusal, ToReceiver, ToSender
 from duecast.mover.wire import Wire
+from duecast.net.tasks import first_to_end
 
 log = logging.getLogger(__name__)
 

@@ -15,12 +15,12 @@ from duecast.model.chunks import MAX_CHUNKS, Chunks, runs
 from duecast.model.errors import Invalid
 from duecast.mover import protocol
 from duecast.mover.core.pacer import Pacer
-from duecast.mover.dialer import first_to_end
 from duecast.mover.keeper import Keeper, on
 from duecast.mover.link import send_frame
 from duecast.mover.protocol import MANIFEST, Ask, Cancel, Filler, Have, Pace, Piece, Ping, Pong, Probe, Refusal, Watch
 from duecast.mover.store.interface import BLOCK_BYTES, Copy, Damaged
 from duecast.mover.wire import Wire
+from duecast.net.tasks import first_to_end
 
 log = logging.getLogger(__name__)
 

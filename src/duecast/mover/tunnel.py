@@ -12,7 +12,8 @@ from socket import create_server
 
 from aiohttp import ClientError, ClientWebSocketResponse, WSMsgType, web
 
-from duecast.mover.dialer import Dialer, cut, first_to_end
+from duecast.mover.dialer import Dialer, cut
+from duecast.net.tasks import first_to_end
 
 log = logging.getLogger(__name__)
 

@@ -1,1 +1,1 @@
-"""What every daemon needs in order to talk: identities, TLS, logs."""
+"""What every daemon needs in order to talk: identities, TLS, tasks, logs."""

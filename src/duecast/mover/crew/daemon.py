@@ -20,10 +20,11 @@ from duecast.mover.crew.keepers import FollowerKeeper, LeadKeeper
 from duecast.mover.crew.lead import Lead
 from duecast.mover.crew.seat import Seat
 from duecast.mover.crew.stores import FollowerStore, LeadStore, SharedStore
-from duecast.mover.dialer import Dialer, cut, first_to_end
+from duecast.mover.dialer import Dialer, cut
 from duecast.mover.keeper import Keeper, Threads, on
 from duecast.mover.record import Record
 from duecast.mover.store.disk import buckets_of, locked, roots_of
+from duecast.net.tasks import first_to_end
 
 log = logging.getLogger(__name__)
 _K = TypeVar("_K", bound=Keeper)

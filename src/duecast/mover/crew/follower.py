@@ -16,10 +16,11 @@ from duecast.mover.core.crew.member import FollowerCore
 from duecast.mover.core.crew.messages import TO_FOLLOWER, Changed, Grant, Hash, Hashed, Relayed, Suspect, ToLead
 from duecast.mover.crew.keepers import FollowerKeeper
 from duecast.mover.crew.stores import FollowerStore
-from duecast.mover.dialer import Dialer, first_to_end
+from duecast.mover.dialer import Dialer
 from duecast.mover.keeper import on
 from duecast.mover.mover import Mover
 from duecast.mover.store.interface import Damaged
+from duecast.net.tasks import first_to_end
 
 
 class LostLead(Exception):

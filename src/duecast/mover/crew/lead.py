@@ -22,12 +22,13 @@ from duecast.mover.crew.hashing import CrewHasher
 from duecast.mover.crew.keepers import LeadKeeper
 from duecast.mover.crew.seat import Seat
 from duecast.mover.crew.stores import LeadStore
-from duecast.mover.dialer import MAX_ORDERS_BYTES, Dialer, cut, first_to_end
+from duecast.mover.dialer import MAX_ORDERS_BYTES, Dialer, cut
 from duecast.mover.keeper import on
 from duecast.mover.mover import Mover
 from duecast.mover.sender import caller_of
 from duecast.mover.store.shared import SharedCopy
 from duecast.net import tls
+from duecast.net.tasks import first_to_end
 
 log = logging.getLogger(__name__)
 
