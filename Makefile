@@ -1,10 +1,11 @@
 PYTHON ?= python3
 BIN := .venv/bin
+COMPILE_KERNELS := $(BIN)/python -c 'from duecast.controller.core import warm_up; warm_up()'
 CORES := $(shell nproc)
 # A cluster test runs a dozen processes in real time, so each gets about eight cores.
 CLUSTER_JOBS := $(shell echo $$(( ($(CORES) + 7) / 8 )))
 
-.PHONY: install demo test lint lock clean
+.PHONY: install install-runtime demo test lint lock clean
 
 install: .venv/installed
 
@@ -12,8 +13,14 @@ install: .venv/installed
 	test -x $(BIN)/pip || $(PYTHON) -m venv .venv
 	$(BIN)/pip install --quiet --no-deps --no-compile -r requirements.lock
 	$(BIN)/pip install --quiet --no-deps --no-build-isolation -e .
-	$(BIN)/python -c 'from duecast.controller.core import warm_up; warm_up()'  # compiles the planner's kernels, once
+	$(COMPILE_KERNELS)
 	touch $@
+
+# For production: the same pins, without what only tests and benchmarks need.
+install-runtime:
+	test -x $(BIN)/pip || $(PYTHON) -m venv .venv
+	$(BIN)/pip install --quiet -c requirements.lock -e .
+	$(COMPILE_KERNELS)
 
 demo: install
 	$(BIN)/duecast lab demo

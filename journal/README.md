@@ -2,6 +2,7 @@
 
 One file for each key decision: the problem and how we knew, the options with their numbers, the choice, and the wrong
 guesses. Most figures were taken on one 32-core machine that other work kept busy; each entry says where it matters.
+The *referee* is a checker of histories that was written independently of Duecast, and is not in this repository.
 
 ## The first version
 

@@ -2,7 +2,7 @@
 
 ## The problem
 
-The yardstick's referee reads only the history, which Duecast writes itself. It knows four kinds of fault. And it excuses
+The outside referee reads only the history, which Duecast writes itself. It knows four kinds of fault. And it excuses
 an announced miss if any capacity was lost anywhere in the request's window, which on `stormy`, with a fault every hour,
 excuses nearly anything.
 

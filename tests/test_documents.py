@@ -7,6 +7,7 @@ import click
 import pytest
 
 from duecast.cli.main import main
+from duecast.model.scenario import parse_scenario
 
 REPOSITORY = Path(__file__).parent.parent
 PAGES = [REPOSITORY / "README.md", *sorted((REPOSITORY / "docs").rglob("*.md"))]
@@ -31,6 +32,25 @@ def test_every_module_to_run_exists(page: Path) -> None:
     for module in re.findall(r"python -m ((?:bench|checks|tests)\.[\w.]+)", page.read_text()):
         path = REPOSITORY / module.replace(".", "/")
         assert path.with_suffix(".py").exists() or (path / "__main__.py").exists()
+
+
+def test_the_example_scenario_can_be_read() -> None:
+    (example,) = re.findall(r"```json\n(.*?)```", (REPOSITORY / "docs" / "scenarios.md").read_text(), re.DOTALL)
+    assert len(parse_scenario(example.encode()).faults) == 4
+
+
+def test_the_architecture_names_real_files_and_every_package() -> None:
+    page, source = (REPOSITORY / "docs" / "architecture.md").read_text(), REPOSITORY / "src" / "duecast"
+    named = set(re.findall(r"`([\w/]+(?:\.py|/))`", page))
+    assert {name for name in named if not (source / name).exists()} <= {"journal/"}
+    packages = {f"{path.parent.relative_to(source)}/" for path in source.glob("*/**/__init__.py")}
+    assert packages <= named
+
+
+def test_the_journal_indexes_every_entry() -> None:
+    journal = REPOSITORY / "journal"
+    linked = set(re.findall(r"]\(([\w-]+\.md)\)", (journal / "README.md").read_text()))
+    assert linked == {path.name for path in journal.glob("*.md")} - {"README.md"}
 
 
 @each_page

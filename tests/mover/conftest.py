@@ -7,12 +7,17 @@ from tests.mover.rig import Rig
 
 
 @pytest.fixture
-async def idle_rig(tmp_path: Path) -> AsyncIterator[Rig]:
-    """A square, with its leader running and no mover started."""
-    rig = Rig(tmp_path, "a-b a-c b-d c-d")
-    await rig.start_leader()
-    yield rig
-    await rig.close()
+def bare_rig(tmp_path: Path) -> Rig:
+    """A square. A file that wants another backbone replaces this."""
+    return Rig(tmp_path, "a-b a-c b-d c-d")
+
+
+@pytest.fixture
+async def idle_rig(bare_rig: Rig) -> AsyncIterator[Rig]:
+    """With its leader running, and no mover started."""
+    await bare_rig.start_leader()
+    yield bare_rig
+    await bare_rig.close()
 
 
 @pytest.fixture

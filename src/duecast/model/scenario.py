@@ -1,4 +1,4 @@
-"""A workload to simulate or replay, in the yardstick's format: decimal TB, Gbps, and seconds from the start."""
+"""A workload to simulate or replay, in decimal TB, Gbps, and seconds from the start. See docs/scenarios.md."""
 
 from typing import Annotated, Literal
 

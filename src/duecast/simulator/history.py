@@ -1,4 +1,4 @@
-"""Writes what happens in the yardstick's history format, and keeps the score."""
+"""Writes what happens as a history (docs/scenarios.md), and keeps the score."""
 
 from collections import Counter
 from typing import Any, BinaryIO

@@ -91,7 +91,8 @@ class Network:
     def strike(self, fault: Fault, now_s: float) -> None:
         if fault.kind == "link_capacity":
             for a, b in (fault.a, fault.b), (fault.b, fault.a):
-                self._dips_bps[a, b] = min(self._rates_bps[a][b], self._dips_bps.get((a, b), UNLIMITED_BYTES))
+                rate_bps = self._rates_bps[a][b]
+                self._dips_bps[a, b] = min(rate_bps, self._dips_bps.get((a, b), rate_bps))
                 self._rates_bps[a][b] = round(fault.gbps * GBPS)
             return
         mover = self.movers[fault.site]

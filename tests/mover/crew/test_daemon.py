@@ -3,7 +3,6 @@
 import asyncio
 import time
 from collections import Counter
-from collections.abc import AsyncIterator
 from pathlib import Path
 
 import pytest
@@ -21,11 +20,8 @@ from tests.mover.trees import awkward_tree, describe, flip_bit
 
 
 @pytest.fixture
-async def idle_rig(tmp_path: Path) -> AsyncIterator[Rig]:
-    rig = Rig(tmp_path, "a-b b-c", movers={"a": 2, "b": 3}, slot="10s")
-    await rig.start_leader()
-    yield rig
-    await rig.close()
+def bare_rig(tmp_path: Path) -> Rig:
+    return Rig(tmp_path, "a-b b-c", movers={"a": 2, "b": 3}, slot="10s")
 
 
 @pytest.fixture

@@ -1,4 +1,4 @@
-"""Writes a replay's history, in the yardstick's format, from the answers, the events and the movers' records."""
+"""Writes a replay's history (docs/scenarios.md) from the answers, the events and the movers' records."""
 
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Mapping, Sequence
