@@ -10,7 +10,9 @@ from typing import Any
 
 import pytest
 
+from duecast.controller.api.operations import OPERATIONS, EventFilter, RequestFilter
 from duecast.controller.commits import Commits
+from duecast.controller.decider import Decider
 from duecast.controller.metrics import Metrics
 from duecast.model.api import Submission
 from duecast.model.errors import Unavailable
@@ -51,6 +53,72 @@ async def test_orders_go_between_the_commits_and_each_commit_serves_two_answers(
         await done.wait()
         loop.cancel()
     assert story == ["commit", "orders", "commit", "orders", "first", "commit", "second", "read"]
+
+
+async def test_only_calls_that_could_show_an_inherited_yes_wait_for_its_decision() -> None:
+    stage = Stage("a-b a-c")
+    older, dataset = stage.promise("a", "b", 10, 4000), stage.publish("a", 10)
+    unsaid = stage.core.submit(
+        Submission(dataset=dataset.id, destinations=("b",), within_s=120), "k", CALLER, stage.now_s
+    )
+    stage.save()
+    stage.silent = {"c"}
+    stage.fail_over()
+
+    async def commit(_: Mapping[str, bytes | None]) -> None:
+        pass
+
+    term: Any = SimpleNamespace(commit=commit, holds=lambda: True)
+    clock: Any = SimpleNamespace(now_s=lambda: stage.now_s)
+    commits = Commits(term, clock, Metrics(), lambda _: None)
+    decider = Decider(clock, commits, Metrics())
+    leadership: Any = SimpleNamespace(decider=decider, commits=commits, clock=clock, cluster=stage, name="leader")
+
+    def call(name: str, given: object = None, **path: str) -> asyncio.Task[Any]:
+        handle: Any = next(each.handle for each in OPERATIONS if each.name == name)
+        return tasks.create_task(
+            handle(leadership, SimpleNamespace(token=CALLER, path=path, given=given, same_as=None))
+        )
+
+    async with asyncio.timeout(10), asyncio.TaskGroup() as tasks:
+        loops = [tasks.create_task(each.run(stage.core)) for each in (commits, decider)]
+        held = [call("events", EventFilter()), call("list_requests", RequestFilter())]
+        await asyncio.gather(call("status"), call("list_datasets"), call("get_request", id=older.id))
+        held.append(call("get_request", id=unsaid.id))
+        await asyncio.wait(held, timeout=0.1)
+        assert stage.core.undecided
+        assert not any(each.done() for each in held)
+        stage.wait(5)
+        decider.look_for_work()
+        await asyncio.gather(*held)
+        for loop in loops:
+            loop.cancel()
+
+
+@pytest.mark.cluster
+@pytest.mark.parametrize("signal", ["SIGKILL", "SIGSTOP"])
+def test_a_yes_that_is_committed_twice_is_kept_with_no_leader_and_a_late_retry_gets_it(
+    labs: Labs, tmp_path: Path, monkeypatch: pytest.MonkeyPatch, signal: str
+) -> None:
+    monkeypatch.setitem(os.environ, "DUECAST_CRASH_FILE", str(crash_file := tmp_path / "crash"))
+    lab = labs.start(SQUARE, Settings(slot_s=4, chunk_bytes=50_000), shaped=False, controllers=1, members=1)
+    submission = Submission(dataset=publish_noise(lab, "a", "data", 200_000).id, destinations=("d",), within_s=8)
+    pid = lab.daemons.pid(leader := lab.leader())
+    crash_file.write_text(f"answer-vouched {signal}")
+    due_s = time.time() + 8
+    with pytest.raises(Unavailable):
+        lab.client.submit(submission, "once")
+    assert Path(f"{crash_file}.{pid}").exists()
+    time.sleep(max(0, due_s - time.time()))
+    (landing,) = record_of(lab, "d", "complete")
+    (lab.daemons.restart if signal == "SIGKILL" else lab.daemons.wake)(leader)
+    lab.wait_ready()
+    view = lab.client.submit(submission, "once")
+    assert view.promised
+    assert landing["t"] < view.promised.timestamp()
+    assert lab.client.wait(view, timeout_s=20).state == "complete"
+    assert [event.kind for event in lab.client.events() if event.request] == ["accepted", "complete"]
+    assert not bugs(lab)
 
 
 @pytest.mark.cluster

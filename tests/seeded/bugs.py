@@ -11,6 +11,7 @@ from duecast.model.orders import Inventory, Orders
 from duecast.mover.core.instructions import LastCall
 from duecast.mover.core.state import MoverCore
 from duecast.mover.core.stock import Stock
+from duecast.mover.core.troubles import Troubles
 from duecast.planner.timetable import Timetable
 from tests.seeded.controller import Ledger
 
@@ -113,6 +114,9 @@ BUGS = {
     ).under("declared_loss"),
     "an empty disk goes unnoticed": Bug(Core, "report", _forget_the_losses, ("it converges",)).under("swap_disk"),
     "the leader never warns": Bug(Core, "drain", _never_warn, ("no silent miss",)),
+    "a trouble is sent only once": Bug(
+        Troubles, "send", lambda real, troubles, afresh: real(troubles), ("it converges",)
+    ),
     "a mover never warns": Bug(
         MoverCore,
         "drain",

@@ -12,6 +12,7 @@ from duecast.model.errors import NotFound
 from duecast.model.events import Event
 from duecast.model.orders import Orders, rate_at
 from duecast.mover.core.stock import Stored
+from duecast.mover.core.troubles import MOST_KEPT
 from duecast.mover.protocol import MANIFEST, Ask, ToSender
 from tests.seeded.outages import Outage, Outages
 from tests.seeded.world import CONTROL, EPOCH_S, World
@@ -53,6 +54,9 @@ class Checker:
         self._completed: set[tuple[str, str]] = set()
         self._warned: dict[tuple[str, str], str] = {}
         self._last_calls: set[tuple[str, str]] = set()
+        self.untold: dict[str, str] = {}
+        """The troubles that have not become events, each with its site. A mover that is killed may lose its own."""
+        self._troubles_told: set[str] = set()
         self._stored: defaultdict[str, dict[str, Stored]] = defaultdict(dict)
         self._landed: defaultdict[tuple[str, str], list[list[float]]] = defaultdict(list)
         """For each (site, dataset), the spans of time in which it was in place."""
@@ -120,6 +124,10 @@ class Checker:
         elif event.kind == "will_miss":
             self._warned[about] = event.detail
             self.require(self.outages.all, "no warning without a fault", (about, event.detail))
+        elif event.kind == "site_trouble":
+            self.require(event.detail not in self._troubles_told, "a trouble is told once", event)
+            self._troubles_told.add(event.detail)
+            self.untold.pop(event.detail, None)
         elif event.kind == "on_track":
             self._warned.pop(about, None)
         elif event.kind in ("complete", "complete_late"):
@@ -147,6 +155,7 @@ class Checker:
 
     def booted(self, site: str, stored: Mapping[str, Stored], saved: Orders | None) -> None:
         self._orders.pop(site, None)
+        self.untold = {text: at for text, at in self.untold.items() if at != site}
         self._told[site], self._reached_s[site] = _requests(saved) if saved else set(), -math.inf
         for dataset in self._stored[site].keys() - stored.keys():
             self._forget(site, dataset)
@@ -194,6 +203,14 @@ class Checker:
         """A flipped bit does its harm when it is found."""
         self._world.tell("damage found", site)
         self.outages.begin(site).end_s = self._world.now_s
+
+    def troubled(self, site: str) -> str:
+        """Returns the trouble's text. A mover keeps only so many."""
+        self._world.counts["trouble"] += 1
+        text = f"trouble {self._world.counts['trouble']}"
+        if sum(at == site for at in self.untold.values()) < MOST_KEPT // 2:
+            self.untold[text] = site
+        return text
 
     def heard_leader(self, site: str, connected_s: float) -> None:
         since_s = self._world.now_s - self._world.settings.heartbeat_s - LAG_S

@@ -183,6 +183,7 @@ class Mover(Process):
         stored = self.disk.stored.get(dataset.id, Stored(dataset))
         if self.disk.garbled_share and self.world.rng.random() < self.disk.garbled_share:
             self.core.intake.shun(claim, self.clock_s)
+            self.core.trouble(self.checker.troubled(self.name))
         elif claim.chunk == MANIFEST:
             self._store(stored)
         else:
@@ -203,6 +204,7 @@ class Mover(Process):
         stored = self.disk.stored[dataset]
         if damaged := stored.held & self.disk.flipped.pop(dataset, 0):
             self.checker.damaged(self.name)
+            self.core.trouble(self.checker.troubled(self.name))
         self._store(stored._replace(held=stored.held & ~damaged, landed=False) if damaged else stored)
 
     def _store(self, stored: Stored) -> None:

@@ -127,6 +127,7 @@ class _Trial:
         status = core.status(self._world.date_s)
         if self._users.unanswered:
             yield "a call has no answer"
+        yield from (f"{text} at {site} was never told" for text, site in self._checker.untold.items())
         if status.active:
             yield from (f"{view.id} is not complete" for view in self._requests() if view.state == "active")
         yield from (f"site {site.name} is thought to be down" for site in status.sites if not site.up)

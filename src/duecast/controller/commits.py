@@ -99,7 +99,7 @@ class Commits:
             self._metrics.committed(took_s, sum(len(value or b"") for value in changes.values()))
             if took_s > self._commit_s:
                 self._slowest_s, self._slowest_at_s = took_s, began_s + took_s
-        _reach(("orders-saved", ordering), ("answer-saved", answering))
+        _reach(("orders-saved", ordering), ("answer-saved", answering), ("answer-vouched", bool(self._held)))
         if not self._term.holds():  # without this, a woken ex-leader would answer reads from its old state
             await self._term.commit({})
 

@@ -17,6 +17,7 @@ CrashPoint = Literal[
     "orders-half-sent",  # some movers have new orders, and others have not
     "answer-decided",  # a request is answered in memory only
     "answer-saved",  # ... its first commit is done, and neither its orders nor the answer have gone out
+    "answer-vouched",  # ... its orders are out and its second commit is done, but the answer has not gone out
 ]
 
 _FILE = os.environ.get("DUECAST_CRASH_FILE")

@@ -27,11 +27,15 @@ way in, to the ledger and out; if each had to wait for a step of the replan, tha
 REPLAN_TURN_S = 0.01
 """A step takes about 0.1 ms. With a breath after every few, a busy loop would stretch a replan fivefold."""
 
+Harmless = Callable[[Core], bool]
+"""Whether a question can be answered while an inherited yes is undecided: it changes nothing, and cannot show that."""
+
 
 @dataclass(eq=False)
 class _Turn:
     decide: Callable[[Core, float], object]
     needs_room: bool
+    harmless: Harmless | None
     asked_s: float = field(default_factory=time.monotonic)
     waiters: int = 0
     outcome: object = field(default_factory=lambda: Unavailable("the leader changed; the outcome is unknown"))
@@ -60,15 +64,16 @@ class Decider:
         return len(self._queue)
 
     async def ask(
-        self, who: str, decide: Callable[[Core, float], T], *, needs_room: bool = False, same_as: Hashable = None
-    ) -> T:
+        self, who: str, decide: Callable[[Core, float], T], *,
+        needs_room: bool = False, harmless: Harmless | None = None, same_as: Hashable = None,
+    ) -> T:  # fmt: skip
         """What `decide` returned or raised, once all that it saw is saved. Equal `same_as` share one turn."""
         if self._closed:
             raise Unavailable("the leader is changing")
         key = object() if same_as is None else same_as
         if (turn := self._open.get(key)) is None:
-            turn = self._open[key] = _Turn(decide, needs_room)
-            self._queue.push((who, needs_room), turn)
+            turn = self._open[key] = _Turn(decide, needs_room, harmless)
+            self._queue.push((who, needs_room, harmless is None), turn)  # so that none waits behind one that is held
             self._wake.set()
         turn.waiters += 1
         try:
@@ -107,7 +112,7 @@ class Decider:
     async def _take_turns(self, core: Core) -> None:
         rested_s = time.monotonic()
         while True:
-            ready = partial(_ready, not core.undecided, core.takes_newcomers(self._clock.now_s()))
+            ready = partial(_ready, core, core.takes_newcomers(self._clock.now_s()))
             if (popped := self._queue.pop(ready)) is None:
                 self._wake.clear()
                 await self._wake.wait()
@@ -132,7 +137,8 @@ class Decider:
         if time.monotonic() - turn.asked_s > timing.QUEUE_S:
             _release(turn, Busy("this token asks more than its share of the controller can answer"))
             return
-        core.decide_inherited(self._clock.now_s())
+        if _awaits_decision(core, turn):
+            core.decide_inherited(self._clock.now_s())
         try:
             outcome = turn.decide(core, self._clock.now_s())
         except DuecastError as error:
@@ -178,8 +184,12 @@ class Decider:
         )
 
 
-def _ready(decided: bool, room: bool, turn: _Turn | None) -> bool:
-    if turn is None or (decided and (room or not turn.needs_room)):
+def _awaits_decision(core: Core, turn: _Turn) -> bool:
+    return core.undecided and not (turn.harmless and turn.harmless(core))
+
+
+def _ready(core: Core, room: bool, turn: _Turn | None) -> bool:
+    if turn is None or (not _awaits_decision(core, turn) and (room or not turn.needs_room)):
         return True
     return time.monotonic() - turn.asked_s > timing.SETTLE_S
 

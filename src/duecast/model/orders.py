@@ -16,6 +16,9 @@ Count = Annotated[int, Meta(ge=0, le=2**62)]
 KNOCK, INVITATION = "knock", "report"
 """A mover knocks, and a standby echoes that. A leader answers with an invitation, and a new one sends it unasked."""
 
+MOST_TROUBLES = 10
+"""In one inventory."""
+
 Rates: TypeAlias = tuple[tuple[float, int], ...]
 """A link's declared rate over time, as (since_s, rate_bps) steps in order. The first step is in force already."""
 
@@ -73,6 +76,8 @@ class Orders(Struct, frozen=True):
     """Datasets whose replica is to be deleted. For a published one the mover forgets it, and leaves the files."""
     planned_s: float = 0.0
     """When the last replan behind these orders began. They take in every slot and fault until then."""
+    troubles_told: tuple[str, int] = ("", 0)
+    """A boot of the site's mover, and how many of its troubles are events in the ledger."""
 
 
 class Holding(Struct, frozen=True, array_like=True, gc=False):
@@ -115,6 +120,8 @@ class Inventory(Struct, frozen=True):
     measured_bps: dict[str, Count] = {}
     """A fresh, sure measurement of the link from each of these neighbours, as a link rate. Zero if it is dead."""
     troubles: tuple[str, ...] = ()
-    """What an operator should hear of, since the last report: a damaged chunk, a changed source file, a full disk."""
+    """What an operator should hear of: a damaged chunk, a changed source file, a full disk."""
     movers: Annotated[tuple[MoverState, ...], Meta(max_length=256)] = ()
     """Empty if the site has only one."""
+    first_trouble: Count | None = None
+    """Its number within the boot. They are repeated until orders confirm them, but an older mover sends each once."""

@@ -14,15 +14,19 @@ CROWDED_OUT = "repairs of other promises took the reserve"
 
 def fault_on(planner: Planner, bookings: Ints) -> str | None:
     """The first known fault that these bookings run into."""
+    firsts = dict(bookings[::-1, : ROUND + 1].tolist())
+    return next(filter(None, (fault_at(planner, link, round_) for link, round_ in firsts.items())), None)
+
+
+def fault_at(planner: Planner, link: int, round_: int) -> str | None:
     backbone = planner.backbone
-    for link, round_ in dict(bookings[::-1, : ROUND + 1].tolist()).items():
-        for site in backbone.tails[link], backbone.heads[link]:
-            if site in planner.down:
-                return f"site {backbone.names[site]} is down"
-        rates, round_s = planner.timetable.rates[link], planner.settings.round_s
-        rate_bps = min(rate_at(rates, round_ * round_s), rate_at(rates, (round_ + 1) * round_s))
-        if rate_bps < backbone.nominal_bps[link]:
-            return f"link {backbone.describe(link)} fell to {format_rate(rate_bps)}"
+    for site in backbone.tails[link], backbone.heads[link]:
+        if site in planner.down:
+            return f"site {backbone.names[site]} is down"
+    rates, round_s = planner.timetable.rates[link], planner.settings.round_s
+    rate_bps = min(rate_at(rates, round_ * round_s), rate_at(rates, (round_ + 1) * round_s))
+    if rate_bps < backbone.nominal_bps[link]:
+        return f"link {backbone.describe(link)} fell to {format_rate(rate_bps)}"
     return None
 
 

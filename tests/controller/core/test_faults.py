@@ -141,7 +141,9 @@ def test_losing_the_only_copy_is_reported_at_once() -> None:
     stage = Stage("a-b")
     view = stage.promise("a", "b", 400, 4000)
     stage.verify("a", view.dataset, span(0, 399))
-    assert [event.detail for event in stage.told("will_miss")] == ["site a lost chunks that it had verified"]
+    (warning,) = stage.told("will_miss")
+    assert warning.detail == "site a lost chunks that it had verified, and no other site is known to hold them"
+    assert warning.estimate_s is None
     assert stage.submit(view.dataset, "b", 4000).state == "refused"
 
 

@@ -44,7 +44,7 @@ class EventFilter(Struct, frozen=True, forbid_unknown_fields=True):
     since_s: Annotated[float, Meta(ge=0, le=10**11, description="Skip those before this Unix time.")] = 0
 
 
-def _decided(decide: Decision, *, needs_room: bool = False) -> Handler:
+def _decided(decide: Decision, *, needs_room: bool = False, harmless: bool = False) -> Handler:
     """The answer is encoded in the caller's own turn, which is then charged for it."""
 
     async def handle(leadership: Leadership, call: Call) -> bytes:
@@ -52,6 +52,7 @@ def _decided(decide: Decision, *, needs_room: bool = False) -> Handler:
             call.token.name,
             lambda core, now_s: msgspec.json.encode(decide(core, call, now_s)),
             needs_room=needs_room,
+            harmless=(lambda _: True) if harmless else None,
             same_as=call.same_as,
         )
 
@@ -110,7 +111,9 @@ async def _get_request(leadership: Leadership, call: Call) -> bytes:
         return look(core, now_s)
 
     async with _as_one_decision():
-        answer, promised_s = await leadership.decider.ask(call.token.name, look)
+        answer, promised_s = await leadership.decider.ask(
+            call.token.name, look, harmless=lambda core: core.can_show(call.path["id"])
+        )
         if promised_s - last_call_s <= leadership.clock.now_s():
             answer, _ = await leadership.decider.ask(call.token.name, look_again)
     return answer
@@ -130,7 +133,9 @@ async def _declare(leadership: Leadership, call: Call) -> bytes:
 
 
 async def _status(leadership: Leadership, call: Call) -> bytes:
-    named = _decided(lambda core, _, now_s: msgspec.structs.replace(core.status(now_s), leader=leadership.name))
+    named = _decided(
+        lambda core, _, now_s: msgspec.structs.replace(core.status(now_s), leader=leadership.name), harmless=True
+    )
     return await named(leadership, call)
 
 
@@ -191,12 +196,12 @@ OPERATIONS = (
     ),
     Operation(
         "list_datasets", "GET", "/v1/datasets", "viewer", "List the datasets and their replicas.",
-        _decided(lambda core, _call, _now_s: core.datasets()),
+        _decided(lambda core, _call, _now_s: core.datasets(), harmless=True),
         list[api.DatasetView],
     ),
     Operation(
         "get_dataset", "GET", "/v1/datasets/{dataset}", "viewer", "Show a dataset, by its name or its id.",
-        _decided(lambda core, call, _now_s: core.dataset(call.path["dataset"])),
+        _decided(lambda core, call, _now_s: core.dataset(call.path["dataset"]), harmless=True),
         api.DatasetView,
     ),
     Operation(
@@ -223,7 +228,7 @@ OPERATIONS = (
     ),
     Operation(
         "timetable", "GET", "/v1/timetable", "viewer", "Show how full each link is booked over time.",
-        _decided(lambda core, _call, now_s: core.timetable(now_s)),
+        _decided(lambda core, _call, now_s: core.timetable(now_s), harmless=True),
         api.TimetableView,
     ),
     Operation(

@@ -157,6 +157,8 @@ class Core:
             self._catalogue.forget_if_gone(dataset)
         if inventory.full or removals:
             self._orders.renew(site, at_once=True)
+        elif inventory.troubles:
+            self._orders.renew(site)  # they confirm them
         remeasured = self._capacity.measure_at(site, None if was_down else inventory.measured_bps, now_s)
         self._links.changed(remeasured, now_s)
         if any(self._capacity.record(link).measured_bps == 0 for link in remeasured):
@@ -195,8 +197,12 @@ class Core:
 
     @property
     def undecided(self) -> bool:
-        """An earlier leader left a yes unsaid. Nothing may be asked until the first repair has decided it."""
+        """An earlier leader left a yes unsaid. Nothing may show it until the first repair has decided it."""
         return bool(self._unsaid.inherited)
+
+    def can_show(self, request_id: str) -> bool:
+        """While `undecided`, events wait. A request is not shown ahead of its own."""
+        return request_id not in self._unsaid.inherited and not self._outbox.has_untold(request_id)
 
     def decide_inherited(self, now_s: float) -> None:
         """For a caller that can wait no longer: decides on what is known by now."""

@@ -126,7 +126,8 @@ class OrderBook:
         if removals:
             duties = tuple(duty for duty in duties if duty.dataset.id not in removals)
         stamp = backbone.names[site], self.term, self._version, now_s
-        return Orders(*stamp, tuple(pulls), serves, duties, tuple(sorted(removals)), self._planned_s)
+        told = self._sites.troubles_told(site)
+        return Orders(*stamp, tuple(pulls), serves, duties, tuple(sorted(removals)), self._planned_s, told)
 
     def _fetches_on(self, link: int) -> tuple[Fetch, ...]:
         if link not in self._fetches:

@@ -21,7 +21,7 @@ from duecast.planner.plans import LINK, ROUND, Plan, Promise
 FORMAT = 1
 MOST_EVENTS = 100_000
 
-Table = Literal["cluster", "dataset", "request", "plan", "link", "site", "event", "unsaid"]
+Table = Literal["cluster", "dataset", "request", "plan", "link", "site", "event", "unsaid", "troubles"]
 _T = TypeVar("_T")
 
 
@@ -55,6 +55,8 @@ class RequestRecord(Struct, omit_defaults=True):
     completed_s: dict[str, float] = {}
     warned: dict[str, str] = {}
     """The destinations that will miss, each with its cause."""
+    obstacles: dict[str, str] = {}
+    """For those that will miss or have no plan: what keeps each from landing at all, if anything does just now."""
     risk: str | None = None
     """Why the promise is at risk."""
     doubt_until_s: float | None = None
@@ -145,6 +147,9 @@ class Outbox:
         if newer < len(self._recent) // 2:  # most readers are near the end
             return list(islice(reversed(self._recent), newer))[::-1][:limit]
         return list(islice(self._recent, len(self._recent) - newer, len(self._recent) - newer + limit))
+
+    def has_untold(self, request: str) -> bool:
+        return any(event.request == request for event in self._fresh)
 
     def drain_changes(self) -> dict[str, bytes | None]:
         changes = {key: msgspec.msgpack.encode(record) if record else None for key, record in self._changed.items()}

@@ -5,6 +5,7 @@ from collections import Counter, defaultdict, deque
 from collections.abc import Iterator, Mapping
 
 from duecast.controller.core.doubt import Doubt
+from duecast.controller.core.obstacles import Obstacles, in_hindsight
 from duecast.controller.core.order_book import OrderBook
 from duecast.controller.core.records import Outbox, PlanRecord, RequestRecord, plan_from, plan_record, saved_in
 from duecast.controller.core.sites import Sites
@@ -164,6 +165,7 @@ class Requests:
             if record.id in holding.checked_for and site in record.waiting:
                 record.completed_s[site] = at_s = max(record.submitted_s, min(holding.landed_s or now_s, now_s))
                 record.warned.pop(site, None)
+                record.obstacles.pop(site, None)
                 late_s, about = at_s - record.due_s, {"request": record.id, "site": site}
                 if late_s > 0:
                     self._outbox.tell(now_s, "complete_late", f"verified, {format_duration(late_s)} late", **about)
@@ -197,25 +199,27 @@ class Requests:
 
     def review(self, outcome: Outcome, now_s: float) -> None:
         """Tell what a repair has lost and won back."""
-        promises, down = self._planner.promises, self._planner.down
+        promises, down, obstacles = self._planner.promises, self._planner.down, Obstacles(self._planner, self._sites)
         # A promise to a site that is down is at risk even while its bookings lie too far ahead to be damaged.
         stranded = [promise for promise in promises.values() if not promise.destinations.isdisjoint(down)]
         for id_ in dict.fromkeys([*(promise.id for promise in (*outcome.damaged, *stranded)), *self.troubled]):
             if promise := promises.get(id_):
-                self._review(self.by_id[id_], promise, promise in outcome.at_risk, now_s)
+                self._review(self.by_id[id_], promise, promise in outcome.at_risk, obstacles, now_s)
 
     def end_doubts(self, now_s: float) -> None:
         for id_ in self.doubt.take_ended(now_s):
             if (promise := self._planner.promises.get(id_)) and promise.given_up:
-                self._review(self.by_id[id_], promise, at_risk=True, now_s=now_s)
+                self._review(self.by_id[id_], promise, True, Obstacles(self._planner, self._sites), now_s)
 
-    def _review(self, record: RequestRecord, promise: Promise, at_risk: bool, now_s: float) -> None:
-        names, before = self._planner.backbone.names, (dict(record.warned), record.risk, record.doubt_until_s)
+    def _review(
+        self, record: RequestRecord, promise: Promise, at_risk: bool, obstacles: Obstacles, now_s: float
+    ) -> None:
+        names, before = self._planner.backbone.names, _standing(record)
         down, in_doubt = sorted(promise.destinations & self._planner.down), self.doubt.covers(record, promise, now_s)
         for site in sorted(promise.destinations):
             if site not in promise.plan.served:
                 if not in_doubt:
-                    self._warn(record, site, f"site {names[site]} is down" if site in down else promise.cause, now_s)
+                    self._warn(record, site, promise.cause, obstacles, now_s)
             elif (
                 names[site] in record.warned
                 and now_s < record.due_s - self._planner.settings.round_s
@@ -223,21 +227,42 @@ class Requests:
             ):
                 del record.warned[names[site]]
                 self._outbox.tell(now_s, "on_track", "it fits again", request=record.id, site=names[site])
-        record.risk = f"site {names[down[0]]} is down" if down else promise.cause if at_risk or in_doubt else None
+            self._update_obstacle(record, site, obstacles, now_s)
+        cause = in_hindsight(self._planner, promise.cause)
+        record.risk = f"site {names[down[0]]} is down" if down else cause if at_risk or in_doubt else None
         if record.risk and not before[1]:
             self._outbox.tell(now_s, "at_risk", record.risk, request=record.id)
         elif not record.risk and not record.warned and (before[1] or record.id not in self.troubled):
             self._outbox.tell(
                 now_s, "repaired", f"has a whole plan again, after: {promise.cause or before[1]}", request=record.id
             )
-        if (record.warned, record.risk, record.doubt_until_s) != before:
+        if _standing(record) != before:
             self._save(record)
 
-    def _warn(self, record: RequestRecord, site: int, cause: str, now_s: float) -> None:
+    def _update_obstacle(self, record: RequestRecord, site: int, obstacles: Obstacles, now_s: float) -> None:
+        """A warning is given again when something new is in the way, since that is what an operator must mend."""
+        name, served = self._planner.backbone.names[site], site in self._planner.promises[record.id].plan.served
+        obstacle = obstacles.before(record, site) if name in record.warned or not served else None
+        earlier = record.obstacles.pop(name, None)
+        if obstacle:
+            record.obstacles[name] = obstacle
+        if obstacle and obstacle != earlier and name in record.warned:
+            self._outbox.tell(now_s, "will_miss", obstacle, request=record.id, site=name)
+
+    def _warn(self, record: RequestRecord, site: int, cause: str, obstacles: Obstacles, now_s: float) -> None:
         name = self._planner.backbone.names[site]
         if name not in record.warned and record.id not in self._unsaid.inherited:
-            record.warned[name] = cause = behind_crowding(self._planner, site) if cause == CROWDED_OUT else cause
-            expected_s = estimate_s(self._planner, self._orders.fill, self._planner.promises[record.id], site, now_s)
+            planner, expected_s = self._planner, None
+            cause = behind_crowding(planner, site) if cause == CROWDED_OUT else cause
+            record.warned[name] = cause = (
+                f"site {name} is down" if site in planner.down else in_hindsight(planner, cause)
+            )
+            if obstacle := obstacles.before(record, site):
+                record.obstacles[name] = obstacle
+                cause = obstacle if cause in obstacle else f"{obstacle}; before that, {cause}"
+            else:
+                record.obstacles.pop(name, None)
+                expected_s = estimate_s(planner, self._orders.fill, planner.promises[record.id], site, now_s)
             self._outbox.tell(now_s, "will_miss", cause, request=record.id, site=name, estimate_s=expected_s)
             self._save(record)
 
@@ -252,21 +277,23 @@ class Requests:
         until_s = now_s + min(delay_s, MOST_EARLY * self._planner.settings.last_call_s)
         if self._sites.awaited or not delay_s or until_s < self.next_last_call_s:
             return
+        obstacles = Obstacles(self._planner, self._sites)
         for id_ in sorted(id_ for at_s, id_ in self._last_calls if at_s <= until_s and id_ in self._planner.promises):
             promise = self._planner.promises[id_]
             for site in sorted(promise.destinations):
                 if self._planner.holdings[promise.dataset.id].get(site) != promise.dataset.whole:
-                    self._warn(self.by_id[id_], site, why_not_landed(self._planner, promise, site), now_s)
+                    self._warn(self.by_id[id_], site, why_not_landed(self._planner, promise, site), obstacles, now_s)
 
     def last_call(self, now_s: float) -> None:
         """Whatever is not complete by now is reported, so a fault in the last seconds cannot make a silent miss."""
+        obstacles = Obstacles(self._planner, self._sites)
         while self.next_last_call_s <= now_s:
             record = self.by_id[self._last_calls[0][1]]
             if self._sites.awaited and record.due_s < now_s:
                 return  # too late for a warning, and it may well have landed while no controller led
             promise = self._planner.promises[heapq.heappop(self._last_calls)[1]]
             for site in sorted(promise.destinations):
-                self._warn(record, site, why_not_landed(self._planner, promise, site), now_s)
+                self._warn(record, site, why_not_landed(self._planner, promise, site), obstacles, now_s)
 
     def forget_old(self, now_s: float) -> None:
         keep_s = self._planner.settings.keep_s
@@ -296,6 +323,10 @@ class Requests:
             self.troubled[record.id] = record
         else:
             self.troubled.pop(record.id, None)
+
+
+def _standing(record: RequestRecord) -> tuple[object, ...]:
+    return dict(record.warned), record.risk, record.doubt_until_s, dict(record.obstacles)
 
 
 def age_rank(record: RequestRecord) -> tuple[int, str]:

@@ -1,17 +1,19 @@
-"""What the movers have reported: who is up, and what they hold. Soft state, but for the list of sites that are down."""
+"""What the movers have reported: who is up, and what they hold. Soft state, but for who is down and what is told."""
 
 import math
 from collections.abc import Mapping
 from dataclasses import dataclass, field
+from functools import reduce
 from itertools import islice
+from operator import or_
 from typing import NamedTuple
 
 from msgspec import Struct
 
 from duecast.controller.core.records import DatasetRecord, Outbox, saved_in
 from duecast.model.api import SiteView
-from duecast.model.chunks import from_runs, runs
-from duecast.model.orders import Holding, Inventory, MoverState
+from duecast.model.chunks import Chunks, from_runs, runs
+from duecast.model.orders import MOST_TROUBLES, Holding, Inventory, MoverState
 from duecast.model.topology import Site
 from duecast.planner.planner import Planner
 
@@ -21,12 +23,18 @@ STRAGGLE_S = 1.0
 """After the last that came. If nine in ten are in, the rest get no more: every answer waits meanwhile."""
 MOST_UNKNOWN = 10_000
 """Datasets that a site holds and the catalogue lacks."""
-MOST_TROUBLES = 10
-"""Told from one inventory."""
+LONGEST_BOOT = 200
 
 
 class DownRecord(Struct, frozen=True):
     since_s: float
+
+
+class TroublesRecord(Struct, frozen=True):
+    """How many troubles of a mover's boot have become events."""
+
+    boot: str = ""
+    told: int = 0
 
 
 @dataclass
@@ -51,6 +59,13 @@ class SiteState:
     def has_reported(self) -> bool:
         return self.boot is not None
 
+    def loose_chunks(self, dataset: str) -> Chunks:
+        return _chunks_in(self.loose[dataset]) if dataset in self.loose else 0
+
+
+def _chunks_in(holding: Holding) -> Chunks:
+    return from_runs(run for run in holding.runs if run[0] < run[1])
+
 
 class Change(NamedTuple):
     holdings: dict[str, Holding]
@@ -71,6 +86,9 @@ class Sites:
         self.awaited = set(range(len(self._names))) - planner.down
         """Sites that are thought to be up, and have not yet reported to this leader."""
         self._heard_any_s = -math.inf
+        self._troubles = dict(saved_in(saved, "troubles", TroublesRecord))
+        self.lost_last_copy: dict[str, int] = {}
+        """For a pinned dataset, the site that most recently lost a chunk that no other held."""
         self.stale_datasets: set[str] = set()
         """Whose holdings have changed since the last replan."""
         self.pinned: dict[str, tuple[int, int]] = {}
@@ -107,8 +125,8 @@ class Sites:
             self._planner.down.remove(site)
             self._outbox.save("site", inventory.site, None)
             self._outbox.tell(now_s, "site_up", f"site {inventory.site} is back", site=inventory.site)
-        for trouble in inventory.troubles[:MOST_TROUBLES]:
-            self._outbox.tell(now_s, "site_trouble", trouble[:500], site=inventory.site)
+        if inventory.troubles:
+            self._tell_troubles(site, inventory, now_s)
         earlier = loose = state.loose
         if inventory.full:
             earlier = dict.fromkeys(sorted({*state.datasets, *state.loose, *state.removals}), Holding(()))
@@ -121,9 +139,28 @@ class Sites:
         regained = any(dataset in self.pinned and dataset in state.datasets for dataset in loose)
         return Change(holdings, any(losses), regained)
 
+    def _tell_troubles(self, site: int, inventory: Inventory, now_s: float) -> None:
+        troubles, boot, first = (
+            inventory.troubles[:MOST_TROUBLES],
+            inventory.boot[:LONGEST_BOOT],
+            inventory.first_trouble,
+        )
+        if first is not None:
+            told_boot, told = self.troubles_told(site)
+            troubles, told = troubles[max(0, told - first) if boot == told_boot else 0 :], first + len(troubles)
+            if troubles:
+                self._troubles[inventory.site] = record = TroublesRecord(boot, told)
+                self._outbox.save("troubles", inventory.site, record)
+        for trouble in troubles:
+            self._outbox.tell(now_s, "site_trouble", trouble[:500], site=inventory.site)
+
+    def troubles_told(self, site: int) -> tuple[str, int]:
+        record = self._troubles.get(self._names[site], TroublesRecord())
+        return record.boot, record.told
+
     def _hold(self, site: int, record: DatasetRecord, holding: Holding) -> bool:
         dataset, state = record.dataset, self._states[site]
-        chunks = from_runs(run for run in holding.runs if run[0] < run[1]) & dataset.whole
+        chunks = _chunks_in(holding) & dataset.whole
         landed = holding.landed and chunks == dataset.whole
         if dataset.id in state.removals:
             if not chunks:
@@ -136,10 +173,14 @@ class Sites:
         before = self._planner.holdings[dataset.id].get(site, 0)
         self.assume(site, dataset.id, chunks)
         (state.landed.add if landed and chunks else state.landed.discard)(dataset.id)
-        return bool(before & ~chunks) and dataset.id in self.pinned
+        lost = before & ~chunks if dataset.id in self.pinned else 0
+        if lost and lost & ~reduce(or_, self._planner.holdings[dataset.id].values(), 0):
+            self.lost_last_copy[dataset.id] = site
+        return bool(lost)
 
     def unpin(self, dataset: str) -> None:
         del self.pinned[dataset]
+        self.lost_last_copy.pop(dataset, None)
         for site, chunks in list(self._planner.holdings[dataset].items()):
             state = self._states[site]
             if dataset not in state.landed and state.has_reported:

@@ -5,6 +5,7 @@ from collections import Counter
 
 import numpy as np
 
+from duecast.controller.core.obstacles import in_hindsight
 from duecast.controller.core.records import RequestRecord
 from duecast.model.api import DestinationState, DestinationView, Hop, RequestView, TimetableView
 from duecast.model.units import as_datetime, format_duration, format_time
@@ -59,6 +60,7 @@ def _waiting(
         planner, fill, planner.promises[record.id], site, now_s, max((end for _, end in booked), default=None)
     )
     state: DestinationState = "will_miss" if name in record.warned else "at_risk" if record.risk else "on_track"
+    cause = name in record.warned and in_hindsight(planner, record.warned[name])
     if held == dataset.whole:
         detail = "every chunk is verified, and the files are being put in place"
     elif booked and not feeding:
@@ -71,9 +73,9 @@ def _waiting(
         site=name,
         state=state,
         verified_bytes=dataset.bytes_in(held),
-        estimate=as_datetime(expected_s) if expected_s else None,
+        estimate=as_datetime(expected_s) if expected_s and name not in record.obstacles else None,
         fed_by=tuple(backbone.ends[link][0] for link in feeding),
-        detail=record.warned.get(name) or record.risk or detail,
+        detail=record.obstacles.get(name) or cause or record.risk or detail,
     )
 
 

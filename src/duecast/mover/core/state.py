@@ -18,8 +18,8 @@ from duecast.mover.core.intake import Intake
 from duecast.mover.core.schedule import Schedule
 from duecast.mover.core.stock import Stock, Stored
 from duecast.mover.core.timing import Timing
+from duecast.mover.core.troubles import Troubles
 
-MAX_TROUBLES = 32
 MAX_CLOCK_S = 1e12
 
 
@@ -59,7 +59,7 @@ class MoverCore:
         self._land_again_s: dict[str, float] = {}
         self._removals: set[str] = set()  # one that finds a landing under way waits for its end
         self._changed: set[str] = set()
-        self._troubles: dict[str, None] = {}
+        self._troubles = Troubles()
         self._reports, self._new_rates = 0, False
         self._started_s = now_s
 
@@ -97,6 +97,8 @@ class MoverCore:
         self._new_rates |= self.orders is not None and _rates(orders) != _rates(self.orders)
         self.orders, self._fresh = orders, fresh
         self.hear_clock(orders.clock_s, now_s)
+        if orders.troubles_told[0] == self._boot:
+            self._troubles.confirm(orders.troubles_told[1])
         self._promised = {duty.dataset.id: frozenset(dict(duty.promises)) for duty in orders.duties if duty.promises}
         self._promises = [(at_s, request, duty.dataset.id) for duty in orders.duties for request, at_s in duty.promises]
         heapq.heapify(self._promises)
@@ -189,33 +191,30 @@ class MoverCore:
             self.stocks[dataset].landed_s = self.leader_s(now_s)
 
     def trouble(self, text: str) -> None:
-        if len(self._troubles) < MAX_TROUBLES:
-            self._troubles[text] = None
+        self._troubles.add(text)
 
     # Reports.
 
     @property
     def has_news(self) -> bool:
-        return bool(self._changed or self._troubles)
+        return bool(self._changed) or self._troubles.has_unsent
 
     @property
     def has_urgent_news(self) -> bool:
         """Somebody waits for a landing, or for a new rate to be obeyed. Mere chunks only matter to the next replan."""
         landed = (self.stocks[each].landed for each in self._changed & self.stocks.keys())
-        return self._new_rates or bool(self._troubles) or any(landed)
+        return self._new_rates or self._troubles.has_unsent or any(landed)
 
     def inventory(self, *, full: bool, free_bytes: int, date_s: float, now_s: float) -> Inventory:
         """Each must be sent. After any that may have been lost, send a full one."""
         datasets = [dataset for dataset, stock in self.stocks.items() if stock.held] if full else sorted(self._changed)
         holdings = {dataset: self._holding(dataset) for dataset in datasets}
-        measured_bps, troubles = self._measurements(now_s), tuple(self._troubles)
+        measured_bps, (first_trouble, troubles) = self._measurements(now_s), self._troubles.send(afresh=full)
         self._changed.clear()
-        self._troubles.clear()
         self._reports, self._new_rates = self._reports + 1, False
         obeying = self.obeying  # saved ones too, or all its chunks would count as lost for a moment after a restart
-        return Inventory(
-            self.site, self._boot, self._reports, full, holdings, free_bytes, date_s, obeying, measured_bps, troubles
-        )
+        head = self.site, self._boot, self._reports, full
+        return Inventory(*head, holdings, free_bytes, date_s, obeying, measured_bps, troubles, (), first_trouble)
 
     def _measurements(self, now_s: float) -> dict[str, int]:
         readings = {name: inlet.take_measurement(now_s) for name, inlet in self.intake.inlets.items()}

@@ -109,7 +109,6 @@ class FollowerCore(MemberCore):
             self.stocks[dataset] = Stock(description)
 
     def report(self, now_s: float) -> Report:
-        troubles = tuple(self._troubles)
-        self._troubles.clear()
+        troubles = self._troubles.hand_over()
         self._changed.clear()
         return replace(super().report(now_s), troubles=troubles)
