@@ -93,7 +93,7 @@ class Mover:
                 log.warning("the link from %s is silent or crawling; connecting again", neighbour)
                 self._receivers[neighbour].hang_up()
             case Land(dataset):
-                keeper.spawn(keeper.land(dataset))
+                keeper.spawn(self._land(dataset))
             case Free(dataset):
                 self._inbox.forget(dataset)
                 keeper.free(dataset)
@@ -102,6 +102,10 @@ class Mover:
                 keeper.record.write("will_miss", {"request": request, "site": site, "cause": cause})
             case Scheduled(neighbour, slot, size_bytes):
                 keeper.record.write("scheduled", {"from": neighbour, "to": site, "slot": slot, "bytes": size_bytes})
+
+    async def _land(self, dataset: str) -> None:
+        await self._keeper.land(dataset)
+        self._act()  # at once: a removal may have waited for this, and the core has then forgotten what the keeper has
 
     def _obey(self, orders: Orders) -> None:
         if self._core.adopt(orders, time.monotonic()):
