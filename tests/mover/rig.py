@@ -218,7 +218,7 @@ class Rig:
         return [line for line in lines if line["event"] == event]
 
     async def _attend(self, request: web.Request) -> web.StreamResponse:
-        site = tls.peer_name(request.get_extra_info("peercert"), "site")
+        site = tls.caller(request, "site")
         assert site
         connection = self._sockets[site] = web.WebSocketResponse()
         await connection.prepare(request)

@@ -10,16 +10,11 @@ import msgspec
 from duecast.config import Cluster
 from duecast.controller.credentials import Credentials
 from duecast.controller.errors import MoverFailed
-from duecast.model.protocol import Problem
+from duecast.model.protocol import Complaint, Problem
 from duecast.net import tls
 
 T = TypeVar("T")
 CONNECT_S = 5.0
-
-
-class _Complaint(msgspec.Struct):
-    detail: str
-    field: str | None = None
 
 
 def open_session() -> aiohttp.ClientSession:
@@ -60,7 +55,7 @@ class Peers:
                 text = await response.read()
             if response.ok:
                 return msgspec.json.decode(text, type=answer)
-            complaint = msgspec.json.decode(text, type=_Complaint)
+            complaint = msgspec.json.decode(text, type=Complaint)
         except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:
             raise MoverFailed(f"the mover of {site} gave no answer ({error or type(error).__name__})") from None
         if response.status not in (400, 404, 409):

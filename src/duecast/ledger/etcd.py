@@ -61,10 +61,8 @@ class Etcd:
         try:
             while left_s > 0:
                 sent_s, wait_s = clock(), min(left_s, hedge_s)
-                attempts[asyncio.create_task(self._post(self._addresses[turn], path, request, _NEEDS_LEADER))] = (
-                    turn,
-                    sent_s,
-                )
+                posting = self._post(self._addresses[turn], path, request, _NEEDS_LEADER)
+                attempts[asyncio.create_task(posting)] = turn, sent_s
                 turn = (turn + 1) % len(self._addresses)
                 done, _ = await asyncio.wait(attempts, timeout=wait_s, return_when=asyncio.FIRST_COMPLETED)
                 for attempt in done:

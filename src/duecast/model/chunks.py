@@ -38,6 +38,10 @@ def runs(chunks: Chunks) -> Iterator[Run]:
     yield from (ones.span() for ones in re.finditer("1+", f"{chunks:b}"[::-1]))
 
 
+def members(chunks: Chunks) -> list[int]:
+    return [chunk for first, end in runs(chunks) for chunk in range(first, end)]
+
+
 def lowest(chunks: Chunks, count: int) -> Chunks:
     """The first `count` chunks of the set, or all of them if it has fewer."""
     for first, end in runs(chunks):

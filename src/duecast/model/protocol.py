@@ -47,3 +47,10 @@ class Verification(Struct, frozen=True):
 
     damaged_chunks: int
     path: str
+
+
+class Complaint(Struct, frozen=True):
+    """A mover's error, which the controller passes on as a Problem."""
+
+    detail: str
+    field: str | None = None

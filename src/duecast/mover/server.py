@@ -14,6 +14,7 @@ from aiohttp.typedefs import Handler
 from duecast.config import MAX_MOVERS, Cluster, split_address
 from duecast.model.api import Publication
 from duecast.model.errors import Conflict, Invalid, NotFound, Unavailable
+from duecast.model.protocol import Complaint, Verification
 from duecast.mover import link
 from duecast.mover.control import Control
 from duecast.mover.core.pacer import Pacer
@@ -36,9 +37,13 @@ def _json(body: object, status: int = 200) -> web.Response:
     return web.Response(body=msgspec.json.encode(body), status=status, content_type="application/json")
 
 
-def _problem(status: int, detail: str, field: str | None = None) -> web.Response:
-    # A file's name need not be UTF-8, but an answer must.
-    return _json({"field": field, "detail": detail.encode(errors="backslashreplace").decode()}, status)
+def _legible(text: str) -> str:
+    """A file's name need not be UTF-8, but an answer must."""
+    return text.encode(errors="backslashreplace").decode()
+
+
+def _complaint(status: int, detail: str, field: str | None = None) -> web.Response:
+    return _json(Complaint(_legible(detail), field), status)
 
 
 @web.middleware
@@ -46,19 +51,15 @@ async def _errors(request: web.Request, handler: Handler) -> web.StreamResponse:
     try:
         return await handler(request)
     except Invalid as error:
-        return _problem(400, error.problem, error.field)
+        return _complaint(400, error.problem, error.field)
     except NotFound as error:
-        return _problem(404, str(error))
+        return _complaint(404, str(error))
     except Conflict as error:
-        return _problem(409, str(error))
+        return _complaint(409, str(error))
     except Unavailable as error:
-        return _problem(503, str(error))
+        return _complaint(503, str(error))
     except OSError as error:
-        return _problem(409, f"the site's store failed: {error.strerror or error}")
-
-
-def _caller(request: web.Request, part: tls.Part) -> str | None:
-    return tls.peer_name(request.get_extra_info("peercert"), part)
+        return _complaint(409, f"the site's store failed: {error.strerror or error}")
 
 
 class Server:
@@ -115,7 +116,7 @@ class Server:
             sender.notice(dataset)
 
     def _neighbour(self, request: web.Request) -> str:
-        name = _caller(request, "site")
+        name = tls.caller(request, "site")
         if name is None or name not in self._pacers:
             raise web.HTTPForbidden(text="only for this site's neighbours")
         return name
@@ -131,7 +132,7 @@ class Server:
         return caller, pacers.setdefault(caller, Pacer())
 
     def require_controller(self, request: web.Request) -> None:
-        if _caller(request, "controller") not in self._cluster.controllers:
+        if tls.caller(request, "controller") not in self._cluster.controllers:
             raise web.HTTPForbidden(text="only for controllers")
 
     async def _link(self, request: web.Request) -> web.StreamResponse:
@@ -155,10 +156,8 @@ class Server:
         return socket
 
     async def _tunnel(self, request: web.Request) -> web.StreamResponse:
-        neighbour, controller = (
-            self._neighbour(request),
-            self._cluster.controllers.get(request.match_info["controller"]),
-        )
+        neighbour = self._neighbour(request)
+        controller = self._cluster.controllers.get(request.match_info["controller"])
         if controller is None:
             raise NotFound("no such controller")
         if self._tunnels[neighbour] >= MAX_TUNNELS:
@@ -194,7 +193,7 @@ class Server:
     async def _verify(self, request: web.Request) -> web.Response:
         self.require_controller(request)
         damaged_chunks, path = await self._keeper.verify(request.match_info["dataset"])
-        return _json({"damaged_chunks": damaged_chunks, "path": path.encode(errors="backslashreplace").decode()})
+        return _json(Verification(damaged_chunks, _legible(path)))
 
     async def _show_status(self, request: web.Request) -> web.Response:
         peer, own = request.remote or "0.0.0.0", request.get_extra_info("sockname", ("",))[0]

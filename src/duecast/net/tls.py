@@ -7,9 +7,12 @@ import asyncio
 import ssl
 from contextlib import suppress
 from pathlib import Path
-from typing import Any, Literal
+from typing import TYPE_CHECKING, Any, Literal
 
 from duecast.model.errors import Invalid
+
+if TYPE_CHECKING:
+    from aiohttp.web import BaseRequest
 
 Part = Literal["site", "controller", "ledger"]
 
@@ -48,6 +51,11 @@ def peer_name(certificate: dict[str, Any] | None, part: Part) -> str | None:
     names = [value for kind, value in (certificate or {}).get("subjectAltName", ()) if kind == "DNS"]
     suffix = identity(part, "")
     return str(names[0].removesuffix(suffix)) if names and names[0].endswith(suffix) else None
+
+
+def caller(request: "BaseRequest", part: Part) -> str | None:
+    """The same, for whoever sent this request."""
+    return peer_name(request.get_extra_info("peercert"), part)
 
 
 def abort(transport: asyncio.WriteTransport) -> None:

@@ -38,9 +38,8 @@ def improve(planner: Planner) -> Iterator[None]:
     def urge(promise: Promise) -> float:
         """What it pays beyond the least that its destinations could cost, times how long it has waited."""
         least = (cheapest_way_in * planner.backbone.mask(promise.plan.served))[graph.head]
-        regret = _cost(planner, promise, promise.plan, planner.prices.scarcity) - _spend(
-            promise.plan.bookings, least, 0, 0.0
-        )
+        paid = _cost(planner, promise, promise.plan, planner.prices.scarcity)
+        regret = paid - _spend(promise.plan.bookings, least, 0, 0.0)
         return regret * promise.dataset.chunk_bytes * (now - promise.reviewed_round)
 
     for promise in still_promised(planner, heapq.nlargest(moves, candidates, urge)):
@@ -65,12 +64,8 @@ def _move(planner: Planner, promise: Promise) -> None:
 
 
 def _cost(planner: Planner, promise: Promise, plan: Plan, prices: Floats) -> float:
-    return _spend(
-        plan.bookings,
-        prices,
-        promise.end_round,
-        planner.prices.for_earliness / (promise.end_round - planner.first_round),
-    )
+    for_each_round_early = planner.prices.for_earliness / (promise.end_round - planner.first_round)
+    return _spend(plan.bookings, prices, promise.end_round, for_each_round_early)
 
 
 @kernel

@@ -16,7 +16,9 @@ SLOPE = 0.5
 TARGET, PACE, MOST_PRESSURE = 0.8, 0.03, 4.0
 """While a link's backlog stays above the target, its worth grows at this pace in every slot."""
 IN_TREES = 3.0
+"""How much a link's worth counts in the search for trees, beside the 1 that any link costs."""
 EARLY = 6.0
+"""See `Prices.for_earliness`."""
 
 
 class Prices:

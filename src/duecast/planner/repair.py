@@ -106,9 +106,8 @@ def repair(planner: Planner, *, after_fault: bool) -> Generator[None, None, Outc
 def find_damaged(planner: Planner) -> list[Promise]:
     """The promises that lack a destination, or have bookings on links that are too full or on sites that are down."""
     timetable, graph = planner.timetable, planner.backbone.graph
-    too_full = overbooked_rows(timetable.window(planner.now_round, timetable.end_round, Limit.STRETCHED))[
-        timetable.rows
-    ].any(axis=1)
+    window = timetable.window(planner.now_round, timetable.end_round, Limit.STRETCHED)
+    too_full = overbooked_rows(window)[timetable.rows].any(axis=1)
     down = planner.backbone.mask(planner.down)
     suspect = set(np.flatnonzero(too_full | down[graph.tail] | down[graph.head]).tolist())
     damaged = dict.fromkeys(promise for promise in planner.promises.values() if promise.given_up)

@@ -41,7 +41,9 @@ THOROUGH = Effort(attempts=4, trees=100, bite=2, stripes=6)
 CLOSE = 0.6
 """The share of the chunks that a second attempt must have placed to be worth another."""
 TOLL = 3.0
+"""The links that stopped an attempt cost this many times as much in the next."""
 POLISHING = 3
+"""The work of a polished tree, in unpolished ones."""
 PATIENCE = 4
 """Trees in a row that may carry next to nothing before an attempt gives up."""
 DEPTH_SHARE = 4

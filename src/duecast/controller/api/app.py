@@ -93,7 +93,7 @@ class _Api:
             return await stream_events(self._controller, request)
 
     async def mover(self, request: web.Request) -> web.StreamResponse:
-        site = tls.peer_name(request.get_extra_info("peercert"), "site")
+        site = tls.caller(request, "site")
         if site is None or site not in self._controller.cluster.sites:
             raise Denied("only a mover of this cluster may connect here, with its certificate")
         controller, patient = self._controller, "wait" in request.query
@@ -198,7 +198,7 @@ async def _read(request: web.Request) -> bytes:
 
 
 def _from_controller(request: web.Request) -> bool:
-    return tls.peer_name(request.get_extra_info("peercert"), "controller") is not None
+    return tls.caller(request, "controller") is not None
 
 
 def _record(token: TokenEntry, operation: Operation, request: web.Request, body: bytes, status: int) -> None:

@@ -20,9 +20,8 @@ _DOWN = ("Content-Type", "Retry-After", "WWW-Authenticate", protocol.CLOCK_HEADE
 async def forward(controller: Controller, request: web.Request, method: str, target: str, body: bytes) -> web.Response:
     """Gives up as soon as another leads: a frozen leader would never hang up."""
     leader = controller.leader
-    if (
-        not leader or leader == controller.name or FORWARDED_HEADER in request.headers
-    ):  # never twice, so never in a circle
+    forwarded = FORWARDED_HEADER in request.headers  # never twice, so never in a circle
+    if not leader or leader == controller.name or forwarded:
         raise Unavailable("no controller leads just now: one is taking over, or the ledger has no quorum")
     headers = _pick(request.headers, _UP) | {FORWARDED_HEADER: request.remote or "unknown"}
     exchange = asyncio.create_task(_exchange(controller, leader, method, target, headers, body))

@@ -51,9 +51,12 @@ class LinkRecord(Struct, frozen=True):
             return LinkRecord(self.planned, added(self.failed, new), self.measured_bps if new.start_s > now_s else None)
         rate_bps = nominal_bps if new.rate_bps is None else new.rate_bps
         # Only a lasting raise says that it has been mended. Maintenance that begins during a failure does not.
-        if new.start_s <= now_s and new.end_s is None and rate_bps > self.rates(nominal_bps, now_s, now_s)[0][1]:
+        if new.start_s <= now_s and new.end_s is None and rate_bps > self.rate_bps(nominal_bps, now_s):
             return LinkRecord(added(self.planned, new), added(self.failed, replace(new, rate_bps=None)))
         return replace(self, planned=added(self.planned, new))
+
+    def rate_bps(self, nominal_bps: int, now_s: float) -> int:
+        return self.rates(nominal_bps, now_s, now_s)[0][1]
 
     def rates(self, nominal_bps: int, now_s: float, until_s: float) -> Rates:
         layers = [
@@ -123,9 +126,7 @@ class Capacity:
         """The rate that the link would have, but for a measurement."""
         if link not in self._records:
             return self._backbone.nominal_bps[link]
-        return replace(self._records[link], measured_bps=None).rates(self._backbone.nominal_bps[link], now_s, now_s)[0][
-            1
-        ]
+        return replace(self._records[link], measured_bps=None).rate_bps(self._backbone.nominal_bps[link], now_s)
 
     def is_impaired(self, link: int) -> bool:
         """By a fault: it has failed, has been measured lower, or has an end that is down."""

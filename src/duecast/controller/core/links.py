@@ -21,14 +21,8 @@ class _Wait(NamedTuple):
 
 class Links:
     def __init__(self, planner: Planner, sites: Sites, capacity: Capacity, orders: OrderBook, outbox: Outbox) -> None:
-        self._planner, self._sites, self._capacity, self._orders, self._outbox = (
-            planner,
-            sites,
-            capacity,
-            orders,
-            outbox,
-        )
-        self._backbone = planner.backbone
+        self._planner, self._backbone, self._sites = planner, planner.backbone, sites
+        self._capacity, self._orders, self._outbox = capacity, orders, outbox
         self._unconfirmed: dict[int, _Wait] = {}
 
     def changed(self, links: Iterable[int], now_s: float) -> None:

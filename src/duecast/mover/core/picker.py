@@ -9,7 +9,7 @@ from collections import defaultdict
 from collections.abc import Callable
 from typing import TypeAlias
 
-from duecast.model.chunks import MAX_CHUNKS, Chunks
+from duecast.model.chunks import MAX_CHUNKS, Chunks, span
 from duecast.model.orders import Fetch
 
 ANY: Chunks = -1
@@ -20,7 +20,7 @@ _Rank: TypeAlias = tuple[int, int]
 
 def chunks_of(fetch: Fetch) -> Chunks:
     first, end = max(fetch.first, 0), min(fetch.end, MAX_CHUNKS)
-    return (1 << end) - (1 << first) if first < end else 0
+    return span(first, end) if first < end else 0
 
 
 class Picker:

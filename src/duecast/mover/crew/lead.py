@@ -130,7 +130,7 @@ class Lead(Mover):
 
     async def _attend(self, request: web.Request) -> web.StreamResponse:
         name = caller_of(request, self._crew.site)
-        if tls.peer_name(request.get_extra_info("peercert"), "site") != self._crew.site:
+        if tls.caller(request, "site") != self._crew.site:
             raise web.HTTPForbidden(text="only for this site's movers")
         if not re.fullmatch(NAME_PATTERN, name) or name == self._crew.name or len(self._lines) >= MAX_MOVERS:
             raise web.HTTPConflict(text="the crew is full, or that name cannot join it")

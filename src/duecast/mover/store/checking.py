@@ -7,7 +7,7 @@ from typing import Protocol, TypeAlias
 
 from blake3 import blake3
 
-from duecast.model.chunks import Chunks, runs
+from duecast.model.chunks import Chunks, members
 from duecast.model.dataset import Dataset
 from duecast.mover.manifest import Manifest
 from duecast.mover.store.files import DAMAGE
@@ -52,7 +52,7 @@ def damaged_among(
     chunks: Chunks, owner: Owner, read: Read, enough: Callable[[], bool] = lambda: False, block_bytes: int = BLOCK_BYTES
 ) -> Chunks:
     damaged = 0
-    for chunk in (chunk for first, end in runs(chunks) for chunk in range(first, end)):
+    for chunk in members(chunks):
         if enough():
             break
         try:

@@ -88,10 +88,8 @@ def _list(path: Path, name: str, preferred_chunk_bytes: int, listing: Path) -> t
         if own.kind == Kind.FOLDER:
             top, entries = path, _walk(parent, own)
         else:
-            top, entries = (
-                path.parent,
-                iter([Entry(Kind.FOLDER, 0, 0o755, own.mtime_ns, 0, b""), own._replace(depth=1)]),
-            )
+            folder = Entry(Kind.FOLDER, 0, 0o755, own.mtime_ns, 0, b"")
+            top, entries = path.parent, iter([folder, own._replace(depth=1)])
         return top, write_listing(entries, name, preferred_chunk_bytes, listing)
 
 
