@@ -296,8 +296,8 @@ async def test_a_mover_that_is_asked_to_stop_keeps_the_chunk_that_it_is_writing(
 ) -> None:
     dataset, syncing, sync = await rig.publish_noise("a", CHUNK_BYTES - 1000), threading.Event(), DiskCopy.sync
 
-    def slow_sync(copy: DiskCopy) -> None:
-        sync(copy)
+    def slow_sync(copy: DiskCopy, chunks: int) -> None:
+        sync(copy, chunks)
         syncing.set()
         time.sleep(0.5)
 

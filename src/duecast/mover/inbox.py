@@ -11,8 +11,8 @@ from duecast.model.units import format_size
 from duecast.mover.core.stock import Claim
 from duecast.mover.keeper import Keeper, on
 from duecast.mover.protocol import MANIFEST, Piece
-from duecast.mover.store.interface import BLOCK_BYTES, Overtaken
-from duecast.mover.writer import Arrival, Load, write_batch
+from duecast.mover.store.interface import BLOCK_BYTES, Copy, Overtaken
+from duecast.mover.writer import Arrival, Load, commit_batch, write_batch
 
 MAX_WAITING_BYTES = 64 << 20
 """Beyond this, links are not read until the disk has caught up."""
@@ -62,19 +62,41 @@ class Inbox:
             self._core.intake.not_listening(neighbour, time.monotonic())
 
     async def run(self) -> None:
-        keeper = self._keeper
+        """With a store that spools, one batch is committed while the next is written. Or the links would wait."""
+        keeper, committing = self._keeper, None
         while True:
             await self._work.wait()
             self._work.clear()
             loads, self._loads = list(self._loads.values()), {}
             wanted = [load for load in loads if self._is_wanted(load.arrival)]
-            site, pulse = self._core.site, self._core.intake.pulse
-            await on(keeper.threads.write, partial(write_batch, wanted, keeper.store, keeper.record, site, pulse))
+            verified = await on(keeper.threads.write, partial(self._write, wanted))
+            ended = [load.arrival for load in loads if load.last]
+            if verified:
+                if committing:
+                    await committing
+                committing = keeper.spawn(self._commit(verified, ended))
+            else:
+                self._settle_all(ended)
             self._waiting_bytes -= sum(len(piece) for load in loads for piece in load.pieces)
-            for load in loads:
-                if load.last:
-                    self._settle(load.arrival)
             self._drained.set()
+
+    def _write(self, loads: list[Load]) -> dict[Copy, list[Arrival]]:
+        """Returns what is still to be committed."""
+        keeper = self._keeper
+        verified = write_batch(loads, keeper.store, self._core.intake.pulse)
+        if keeper.store.spools:
+            return verified
+        commit_batch(verified, keeper.record, self._core.site)
+        return {}
+
+    async def _commit(self, verified: dict[Copy, list[Arrival]], ended: list[Arrival]) -> None:
+        keeper = self._keeper
+        await on(keeper.threads.commit, partial(commit_batch, verified, keeper.record, self._core.site))
+        self._settle_all(ended)
+
+    def _settle_all(self, ended: list[Arrival]) -> None:
+        for arrival in ended:
+            self._settle(arrival)
 
     async def count_space(self) -> None:
         """Call it often: others may use the disk too."""

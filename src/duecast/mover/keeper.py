@@ -27,6 +27,7 @@ class Threads:
 
     def __init__(self) -> None:
         self.write = ThreadPoolExecutor(1, "write")  # one, so that writes and removals keep their order
+        self.commit = ThreadPoolExecutor(1, "commit")  # only for a store that spools
         self.read = ThreadPoolExecutor(4, "read")
         self.bucket = ThreadPoolExecutor(16, "bucket")  # so that a bucket that hangs holds up no read from the disk
         self.land = ThreadPoolExecutor(4, "land")
@@ -36,7 +37,7 @@ class Threads:
         self.crew = ThreadPoolExecutor(1, "crew")  # looks at what the site's other movers have done
 
     def close(self) -> None:
-        for pool in self.write, self.read, self.bucket, self.land, self.recheck, self.hash, self.chores, self.crew:
+        for pool in vars(self).values():
             pool.shutdown(cancel_futures=True)
 
 

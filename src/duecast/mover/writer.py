@@ -1,4 +1,4 @@
-"""Takes chunks from the wire to the disk, in batches: write, verify, sync, record, confirm. Runs on one thread."""
+"""Takes chunks from the wire to the disk, in batches: write, verify, sync, record, confirm. Runs on threads."""
 
 import time
 from collections import defaultdict
@@ -41,8 +41,8 @@ class Load(NamedTuple):
     last: bool
 
 
-def write_batch(loads: list[Load], store: Store, record: Record, site: str, pulse: Pulse) -> None:
-    """Leaves the outcome in each arrival."""
+def write_batch(loads: list[Load], store: Store, pulse: Pulse) -> dict[Copy, list[Arrival]]:
+    """Returns the chunks that are now verified. Like `commit_batch`, it leaves the outcome in each arrival."""
     verified: defaultdict[Copy, list[Arrival]] = defaultdict(list)
     for arrival, pieces, last in loads:
         try:
@@ -55,6 +55,10 @@ def write_batch(loads: list[Load], store: Store, record: Record, site: str, puls
                 verified[arrival.copy].append(arrival)
         except OSError as error:
             arrival.error = error
+    return verified
+
+
+def commit_batch(verified: dict[Copy, list[Arrival]], record: Record, site: str) -> None:
     for copy, arrivals in verified.items():
         _commit(copy, arrivals, record, site)
 
@@ -83,7 +87,7 @@ def _take_chunk(arrival: Arrival, copy: Copy, pieces: list[memoryview], last: bo
 def _commit(copy: Copy, arrivals: list[Arrival], record: Record, site: str) -> None:
     dataset, recorded = copy.stored.dataset.id, 0
     try:
-        copy.sync()
+        copy.sync(sum({1 << arrival.claim.chunk for arrival in arrivals}))
         # Recorded before they are confirmed: a chunk that a crash leaves held must have its line.
         for arrival in arrivals:
             claim = arrival.claim

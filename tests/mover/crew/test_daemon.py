@@ -1,6 +1,7 @@
 """Site `a` has two movers, `b` three and `c` one. Crashes and freezes are in tests/cluster/test_several_movers.py."""
 
 import asyncio
+import threading
 import time
 from collections import Counter
 from pathlib import Path
@@ -14,6 +15,7 @@ from duecast.mover.crew.stores import FollowerStore
 from duecast.mover.dialer import Dialer
 from duecast.mover.link import Link
 from duecast.mover.store.disk import open_store
+from duecast.mover.store.shared import SharedCopy
 from duecast.net import tls
 from tests.mover.rig import CHUNK_BYTES, Rig, free_port, until
 from tests.mover.trees import awkward_tree, describe, flip_bit
@@ -166,3 +168,24 @@ async def test_a_connection_that_only_crawls_is_made_again_to_the_same_mover(
     monkeypatch.setattr(Inlet, "look_into_slowness", lambda *_: next(crawls, False))
     await until(lambda: len([mover for caller, mover in called if caller == "c"]) == 2)
     assert len({mover for caller, mover in called if caller == "c"}) == 1
+
+
+async def test_a_mover_goes_on_receiving_while_the_store_takes_the_last_chunk(
+    idle_rig: Rig, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def slow_sync(copy: SharedCopy, chunks: int) -> None:
+        free.wait(30)
+        sync(copy, chunks)
+
+    rig, free, sync = idle_rig, threading.Event(), SharedCopy.sync
+    monkeypatch.setattr(SharedCopy, "sync", slow_sync)
+    monkeypatch.setattr("duecast.mover.inbox.MAX_WAITING_BYTES", 0)  # as nothing, beside a chunk of production's
+    await rig.start("b", "c")
+    dataset = await rig.publish_noise("c", 4 * CHUNK_BYTES)
+    monkeypatch.setattr("duecast.mover.inbox.BLOCK_BYTES", 0)
+    await rig.order("b", dataset, "c", rate_bps=4 * 10**6)
+    try:
+        await until(lambda: rig.crew("b")["b"].received_bytes >= 2 * CHUNK_BYTES, 10)
+    finally:
+        free.set()
+    await until(lambda: rig.landed("b", dataset))

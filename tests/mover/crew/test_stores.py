@@ -13,7 +13,7 @@ from duecast.mover.crew.stores import FollowerStore, LeadStore
 from duecast.mover.store.disk import locked, open_store
 from duecast.mover.store.interface import Copy, Overtaken
 from duecast.mover.store.shared import SharedCopy
-from duecast.mover.store.spool import MEMORY_BYTES, Spool
+from duecast.mover.store.spool import MEMORY_BYTES, Spooled
 from tests.mover.store.media import CHUNK_BYTES, fill
 from tests.mover.trees import awkward_tree, describe
 
@@ -75,7 +75,7 @@ def test_what_a_follower_has_confirmed_outlives_it_and_the_lead(site: Site) -> N
     site.lead()
     follower = site.follower()
     site.receive(follower, 3)
-    follower.sync()
+    follower.sync(1 << 3)
     follower.confirm(1 << 3)
     *_, copy = site.lead()
     assert copy.stored.held == 1 << 3
@@ -107,7 +107,7 @@ def test_bytes_that_are_not_yet_verified_never_reach_the_store(site: Site) -> No
     late = site.follower()
     fill(copy, site.original)
     late.write(0, 0, b"garbage")
-    late.sync()
+    late.sync(1)
     late.confirm(1)
     assert copy.land(0.0)
     assert describe(Path(copy.location)) == describe(site.tree)
@@ -117,7 +117,7 @@ def test_a_write_that_a_freeze_delays_until_after_the_landing_leaves_no_trace(
     site: Site, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     *_, copy = site.lead()
-    late, copy_out = site.follower(), Spool.copy_out
+    late, copy_out = site.follower(), Spooled.copy_out
 
     def freeze_with_the_file_open(*arguments: object) -> None:
         monkeypatch.undo()
@@ -125,8 +125,8 @@ def test_a_write_that_a_freeze_delays_until_after_the_landing_leaves_no_trace(
         copy_out(*arguments)  # type: ignore[arg-type]
 
     site.receive(late, 0)
-    monkeypatch.setattr(Spool, "copy_out", freeze_with_the_file_open)
-    late.sync()
+    monkeypatch.setattr(Spooled, "copy_out", freeze_with_the_file_open)
+    late.sync(1)
     late.confirm(1)
     assert describe(Path(copy.location)) == describe(site.tree)
     copy.discard(1)  # its mark would now claim a chunk in parts that are gone
@@ -138,7 +138,7 @@ def test_a_mark_that_comes_after_a_removal_claims_nothing_of_a_new_copy(site: Si
     _, store, old = site.lead()
     late = site.follower()
     site.receive(late, 0)
-    late.sync()
+    late.sync(1)
     store.remove(old)
     store.sweep()
     copy = store.create(site.original.manifest)

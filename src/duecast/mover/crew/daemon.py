@@ -189,6 +189,7 @@ class _Crewman:
 
 def _close(store: SharedStore, threads: Threads) -> None:
     threads.write.shutdown()
+    threads.commit.shutdown()
     store.close()
     threads.close()
     store.release()

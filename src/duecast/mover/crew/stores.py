@@ -27,6 +27,7 @@ _DRAFT = ".draft"
 
 
 class SharedStore(DiskStore):
+    spools = True
     _kind: ClassVar[type[SharedCopy]]
 
     def __init__(self, folder: Path, roots: Sequence[Path], buckets: "Buckets | None") -> None:

@@ -98,7 +98,7 @@ class DiskCopy:
                 raise Overtaken("the chunk is held already")
             self._parts.write(chunk * self.dataset.chunk_bytes + offset, data)
 
-    def sync(self) -> None:
+    def sync(self, chunks: Chunks) -> None:
         with self._lock:
             self._parts.sync()
 

@@ -91,6 +91,8 @@ def open_site(cluster: Cluster, site: str) -> AbstractContextManager["DiskStore"
 
 
 class DiskStore:
+    spools = False
+
     def __init__(self, folder: Path, roots: Sequence[Path], buckets: "Buckets | None") -> None:
         self._folder, self._roots, self._buckets = folder, roots, buckets
         self._copies: dict[str, DiskCopy] = {}

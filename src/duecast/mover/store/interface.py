@@ -51,8 +51,8 @@ class Copy(Protocol):
     def write(self, chunk: int, offset: int, data: bytes | memoryview) -> None:
         """In order, and the last bytes of a chunk only once all of it has matched its hash. It may keep `data`."""
 
-    def sync(self) -> None:
-        """Makes what was written durable."""
+    def sync(self, chunks: Chunks) -> None:
+        """Makes what was written of these chunks durable, and perhaps more."""
 
     def confirm(self, chunks: Chunks) -> None:
         """These chunks are verified and synced: hold them from now on, also after a power loss."""
@@ -73,6 +73,9 @@ class Copy(Protocol):
 
 
 class Store(Protocol):
+    spools: bool
+    """Its copies do all their real writing in `sync`, and may be given further chunks meanwhile, by another thread."""
+
     def recover(self) -> tuple[list[Copy], list[str]]:
         """What survived the last run, not yet verified, and a sentence for each thing that did not."""
 

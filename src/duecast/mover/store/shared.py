@@ -10,8 +10,8 @@ waits in the mover's own spool until it is verified. What reaches the parts is r
 
 import itertools
 import os
-from collections.abc import Callable
-from contextlib import AbstractContextManager, suppress
+from collections.abc import Callable, Iterator
+from contextlib import AbstractContextManager, ExitStack, contextmanager, suppress
 from pathlib import Path
 from typing import TYPE_CHECKING
 
@@ -24,7 +24,7 @@ from duecast.mover.store.copy import DiskCopy
 from duecast.mover.store.disk import ARRIVED
 from duecast.mover.store.files import FOLDER, opened, replace_file, sync_path
 from duecast.mover.store.interface import Damaged, Overtaken
-from duecast.mover.store.spool import Spool
+from duecast.mover.store.spool import Spool, Spooled
 from duecast.mover.store.tree import walk_listing
 
 if TYPE_CHECKING:
@@ -36,6 +36,14 @@ FOLD_AT = 64
 
 def _each(chunks: Chunks) -> list[int]:
     return [chunk for first, end in runs(chunks) for chunk in range(first, end)]
+
+
+@contextmanager
+def _unless_gone() -> Iterator[None]:
+    try:
+        yield
+    except FileNotFoundError:
+        raise Overtaken("the dataset has landed, or has been removed") from None
 
 
 class SharedCopy(DiskCopy):
@@ -51,7 +59,6 @@ class SharedCopy(DiskCopy):
     ) -> None:
         super().__init__(store, manifest, scratch, buckets)
         self._spool, self._arrived = spool, self.folder / ARRIVED
-        self._verified: Chunks = 0  # whole in the spool
         self._placed: tuple[int, Chunks] | None = None  # the open folder of marks, and the chunks to mark in it
 
     def needs(self, chunk: int) -> bool:
@@ -64,37 +71,29 @@ class SharedCopy(DiskCopy):
     def write(self, chunk: int, offset: int, data: bytes | memoryview) -> None:
         if not self.needs(chunk):
             raise Overtaken("the chunk is held already")
-        self._verified &= ~(1 << chunk)
-        if self._spool.write((self, chunk), self.dataset.bytes_in(1 << chunk), offset, data):
-            self._verified |= 1 << chunk
+        self._spool.write((self, chunk), self.dataset.bytes_in(1 << chunk), offset, data)
 
-    def sync(self) -> None:
+    def sync(self, chunks: Chunks) -> None:
         """The folder of marks is opened first, and is replaced when the parts are deleted. No mark outlives them."""
-        chunks, self._verified = _each(self._verified), 0
-        try:
+        with ExitStack() as taken, _unless_gone():
+            whole = {chunk: taken.enter_context(self._spool.take((self, chunk))) for chunk in _each(chunks)}
             self.check_in_use()
             with opened(self._arrived, FOLDER) as marks:
-                placed = [chunk for chunk in chunks if (self, chunk) in self._spool and self.needs(chunk)]
-                for chunk in placed:
-                    self._place(chunk)
+                placed = {chunk: spooled for chunk, spooled in whole.items() if spooled and self.needs(chunk)}
+                for chunk, spooled in placed.items():
+                    self._place(chunk, spooled)
                 sync_path(self.folder)
                 self._placed = os.dup(marks), sum(1 << chunk for chunk in placed)
-        except FileNotFoundError:
-            raise Overtaken("the dataset has landed, or has been removed") from None
-        finally:
-            for chunk in chunks:
-                self._spool.drop((self, chunk))
 
     def confirm(self, chunks: Chunks) -> None:
         assert self._placed
         (marks, placed), self._placed = self._placed, None
         try:
-            for chunk in _each(chunks & placed):
-                os.close(os.open(str(chunk), os.O_WRONLY | os.O_CREAT, 0o600, dir_fd=marks))
-            os.fsync(marks)
-            self.look()
-        except FileNotFoundError:
-            raise Overtaken("the dataset has landed, or has been removed") from None
+            with _unless_gone():
+                for chunk in _each(chunks & placed):
+                    os.close(os.open(str(chunk), os.O_WRONLY | os.O_CREAT, 0o600, dir_fd=marks))
+                os.fsync(marks)
+                self.look()
         finally:
             os.close(marks)
 
@@ -102,7 +101,7 @@ class SharedCopy(DiskCopy):
         names = (path.name for path in self._arrived.iterdir())
         return sum({1 << int(name) for name in names if name.isdecimal() and int(name) < self.dataset.chunks})
 
-    def _place(self, chunk: int) -> None:
+    def _place(self, chunk: int, spooled: Spooled) -> None:
         done_bytes = 0
         ranges = slices(self._parts.starts, chunk * self.dataset.chunk_bytes, self.dataset.bytes_in(1 << chunk))
         for part, start, size_bytes in ranges:
@@ -110,7 +109,7 @@ class SharedCopy(DiskCopy):
             if not os.access(path, os.W_OK) and path.exists():
                 path.chmod(0o600)  # a landing that was cut short has made it read-only
             with opened(path, os.O_WRONLY | os.O_CREAT | os.O_NOFOLLOW) as file:
-                self._spool.copy_out((self, chunk), done_bytes, size_bytes, file, start)
+                spooled.copy_out(done_bytes, size_bytes, file, start)
                 if part < len(self.manifest.segments) and _has_landed(file, path):
                     self._restore(file, part)
                 os.fdatasync(file)
