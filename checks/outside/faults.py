@@ -5,6 +5,7 @@ import random
 import time
 from collections.abc import AsyncIterator, Sequence
 from contextlib import asynccontextmanager, suppress
+from pathlib import Path
 
 from checks.outside.api import NO_ANSWER, Api
 from checks.outside.crews import Crews
@@ -147,13 +148,19 @@ class Faults:
                     fault.detail = ascii(flip.path)
 
     async def changed_source(self, dice: random.Random) -> None:
-        """One of the newest originals is edited, and later put back as docs/runbooks/miss.md says."""
+        """One of the newest originals is edited once it is published, and put back as docs/runbooks/miss.md says."""
         if (name := dice.choice(SOURCES)) not in self._hurt:
             originals = sorted(self._lab.layout.root(name).glob("set-*"), key=lambda path: int(path.name[4:]))[-4:-1]
             async with self._fault("changed source", "capacity", [name]):
-                if originals and (flip := flip_a_bit(dice.choice(originals), dice)):
+                if originals and (flip := flip_a_bit(await self._once_published(dice.choice(originals)), dice)):
                     await asyncio.sleep(dice.uniform(3, 10))
                     flip.toggle()
+
+    async def _once_published(self, original: Path) -> Path:
+        """An earlier edit could become part of the dataset, and putting it back would then spoil the only copy."""
+        while not any((ask.question or {}).get("path") == str(original) for ask in self._record.asks):
+            await asyncio.sleep(0.05)
+        return original
 
     async def stampede(self, dice: random.Random) -> None:
         """Impossible questions, 100 at a time, with a token that no other user has."""
