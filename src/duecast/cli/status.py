@@ -25,82 +25,76 @@ async def status(session: Session, all_sites: bool, all_links: bool) -> Exit:
 
     Ends with code 4 if any promise will be missed.
     """
-    now = await session.client.status()
+    seen = await session.client.status()
     troubled: list[RequestView] = []
-    if (now.at_risk or now.will_miss) and not session.as_json:
+    if (seen.at_risk or seen.will_miss) and not session.as_json:
         for state in "will_miss", "at_risk":
             troubled += (await first_requests(session, MOST_ROWS - len(troubled), state))[0]
-    session.answer(now, *describe(now, troubled, all_sites=all_sites, all_links=all_links))
-    return Exit.WILL_MISS if now.will_miss else Exit.OK
+    session.answer(seen, *describe(seen, troubled, all_sites=all_sites, all_links=all_links))
+    return Exit.WILL_MISS if seen.will_miss else Exit.OK
 
 
-def describe(now: Status, troubled: Sequence[RequestView], *, all_sites: bool, all_links: bool) -> list[RenderableType]:
-    down = [site.name for site in now.sites if not site.up]
-    slow = [link for link in now.links if link.declared_bps < link.nominal_bps]
-    capacity_bps = sum(link.declared_bps for link in now.links)
-    used_bps = sum(link.load * link.declared_bps for link in now.links)
-    reduced = len({frozenset((link.source, link.target)) for link in slow})
-    parts: list[RenderableType] = [
-        _headline(now),
-        words.facts(
-            ("leader", f"{now.leader}, term {now.term}, at {words.when(now.now)}"),
-            (
-                "sites",
-                Text.assemble(
-                    f"{len(now.sites) - len(down)} of {len(now.sites)} up",
-                    (f"; down: {words.some(down)}" * bool(down), "red"),
-                ),
-            ),
-            *_movers_fact(now),
-            (
-                "links",
-                Text.assemble(
-                    f"{len(now.links) // 2 - reduced} of {len(now.links) // 2} at full rate",
-                    (f"; {reduced} reduced" * bool(slow), "yellow"),
-                ),
-            ),
-            ("load", f"{used_bps / max(1, capacity_bps):.0%} of {format_rate(capacity_bps)} in this slot"),
-            ("plan", f"slots of {format_duration(now.slot_s)}, {now.reserve:.0%} of each link in reserve"),
-        ),
-    ]
+def describe(
+    seen: Status, troubled: Sequence[RequestView], *, all_sites: bool, all_links: bool
+) -> list[RenderableType]:
+    slow = [link for link in seen.links if link.declared_bps < link.nominal_bps]
+    parts: list[RenderableType] = [_headline(seen), _facts(seen, slow)]
     if troubled:
-        parts += ["", request_table(troubled, now.now), Text("`duecast explain ID` gives the cause.", "dim")]
+        parts += ["", request_table(troubled, seen.now), Text("`duecast explain ID` gives the cause.", "dim")]
     if all_sites:
-        parts += ["", _sites(now)]
-        parts += ["", _movers(now)] if any(site.movers for site in now.sites) else []
-    if links := now.links if all_links else slow[: 2 * MOST_ROWS]:
+        parts += ["", _sites(seen)]
+        parts += ["", _movers(seen)] if any(site.movers for site in seen.sites) else []
+    if links := seen.links if all_links else slow[: 2 * MOST_ROWS]:
         parts += ["", _links(links)]
     return parts
 
 
-def _headline(now: Status) -> Text:
-    active = words.count(now.active, "active request")
-    if now.will_miss:
-        return Text(f"{now.will_miss} will miss and {now.at_risk} at risk, of {active}.", "bold red")
-    if now.at_risk:
-        return Text(f"{now.at_risk} at risk, of {active}. None is lost yet.", "bold yellow")
+def _headline(seen: Status) -> Text:
+    active = words.count(seen.active, "active request")
+    if seen.will_miss:
+        return Text(f"{seen.will_miss} will miss and {seen.at_risk} at risk, of {active}.", "bold red")
+    if seen.at_risk:
+        return Text(f"{seen.at_risk} at risk, of {active}. None is lost yet.", "bold yellow")
     return Text(f"Every promise is safe: {active}.", "bold green")
 
 
-def _movers_fact(now: Status) -> list[tuple[str, Text]]:
-    movers = [mover for site in now.sites for mover in site.movers]
+def _facts(seen: Status, slow: Sequence[LinkView]) -> RenderableType:
+    down = [site.name for site in seen.sites if not site.up]
+    sites_up = f"{len(seen.sites) - len(down)} of {len(seen.sites)} up"
+    links, reduced = len(seen.links) // 2, len({frozenset((link.source, link.target)) for link in slow})
+    links_full = f"{links - reduced} of {links} at full rate"
+    capacity_bps = sum(link.declared_bps for link in seen.links)
+    used_bps = sum(link.load * link.declared_bps for link in seen.links)
+    return words.facts(
+        ("leader", f"{seen.leader}, term {seen.term}, at {words.when(seen.now)}"),
+        ("sites", Text.assemble(sites_up, (f"; down: {words.some(down)}" if down else "", "red"))),
+        ("movers", _movers_at_work(seen)),
+        ("links", Text.assemble(links_full, (f"; {reduced} reduced" if slow else "", "yellow"))),
+        ("load", f"{used_bps / max(1, capacity_bps):.0%} of {format_rate(capacity_bps)} in this slot"),
+        ("plan", f"slots of {format_duration(seen.slot_s)}, {seen.reserve:.0%} of each link in reserve"),
+    )
+
+
+def _movers_at_work(seen: Status) -> Text:
+    """Empty if no site has several."""
+    movers = [mover for site in seen.sites for mover in site.movers]
     away = [mover.name for mover in movers if mover.state == "away"]
     working = f"{len(movers) - len(away)} of {len(movers)} at work, at the sites that have several"
-    return [("movers", Text.assemble(working, (f"; away: {words.some(away)}" * bool(away), "yellow")))] * bool(movers)
+    return Text.assemble(working if movers else "", (f"; away: {words.some(away)}" if away else "", "yellow"))
 
 
-def _movers(now: Status) -> RenderableType:
+def _movers(seen: Status) -> RenderableType:
     table = words.table("site", "mover", "state", ">received")
-    for site in now.sites:
+    for site in seen.sites:
         for mover in site.movers:
             state = Text(mover.state, "yellow" if mover.state == "away" else "green")
             table.add_row(site.name, mover.name, state, format_size(mover.received_bytes))
     return table
 
 
-def _sites(now: Status) -> RenderableType:
+def _sites(seen: Status) -> RenderableType:
     table = words.table("site", "state", ">free", ">clock", "groups")
-    for site in now.sites:
+    for site in seen.sites:
         table.add_row(
             site.name,
             words.badge("up" if site.up else "down"),

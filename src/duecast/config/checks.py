@@ -36,6 +36,8 @@ def _check_daemons(file: ClusterFile) -> None:
             if entry.name in names or not re.fullmatch(NAME_PATTERN, entry.name):
                 raise Invalid(f"{table}[{index}].name", f"{entry.name!r} is used twice, or is not a plain name")
             names.add(entry.name)
+    for index, member in enumerate(file.ledger.members):
+        split_address(member.peer_address, f"ledger.members[{index}].peer_address")
     for index, address in enumerate(file.ledger.endpoints):
         split_address(address, f"ledger.endpoints[{index}]")
 

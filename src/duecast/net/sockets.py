@@ -44,47 +44,56 @@ async def serve(
 
     It has room for `more_callers` at once, beyond the usual number.
     """
-    room = MAX_HANDSHAKES + more_callers
-    handshakes: dict[asyncio.Task[None], None] = {}  # the oldest first
-    transports: WeakSet[TlsTransport] = WeakSet()
+    porch = _Porch(context, greet, MAX_HANDSHAKES + more_callers)
+    with ExitStack() as stack:
+        await porch.run([stack.enter_context(each) for each in _listen(await _resolve(*address), porch.room)])
 
-    async def admit(raw: socket.socket) -> None:
+
+class _Porch:
+    """Where callers are until their handshake is done."""
+
+    def __init__(self, context: ssl.SSLContext, greet: Callable[[], AnyProtocol], room: int) -> None:
+        self._context, self._greet, self.room = context, greet, room
+        self._tasks = asyncio.TaskGroup()
+        self._handshakes: dict[asyncio.Task[None], None] = {}  # the oldest first
+        self._admitted: WeakSet[TlsTransport] = WeakSet()
+
+    async def run(self, listeners: list[socket.socket]) -> None:
         try:
-            async with asyncio.timeout(HANDSHAKE_S):
-                transports.add(await _secure(raw, context, None, greet))
-        except OSError as error:
-            log.debug("a caller did not get through the handshake: %s", error)
+            async with self._tasks:
+                for listener in listeners:
+                    self._tasks.create_task(self._accept(listener))
+        finally:
+            for transport in list(self._admitted):
+                transport.abort()
 
-    async def accept(listener: socket.socket) -> None:
+    async def _accept(self, listener: socket.socket) -> None:
         loop = asyncio.get_running_loop()
         while True:
             await _ready(listener, loop.add_reader, loop.remove_reader)
             try:
                 for _ in range(ACCEPTS):
-                    begin(listener.accept()[0])
+                    self._begin(listener.accept()[0])
             except BlockingIOError:
                 continue
             except OSError as error:  # the caller has left, or descriptors have run out
                 log.debug("cannot accept a caller: %s", error)
                 await asyncio.sleep(ACCEPT_AGAIN_S)
 
-    def begin(raw: socket.socket) -> None:
-        if len(handshakes) >= room:
-            del handshakes[oldest := next(iter(handshakes))]
+    def _begin(self, raw: socket.socket) -> None:
+        if len(self._handshakes) >= self.room:
+            del self._handshakes[oldest := next(iter(self._handshakes))]
             oldest.cancel()
-        handshakes[task := tasks.create_task(admit(raw))] = None
-        task.add_done_callback(lambda _: handshakes.pop(task, None))
+        self._handshakes[task := self._tasks.create_task(self._admit(raw))] = None
+        task.add_done_callback(lambda _: self._handshakes.pop(task, None))
         task.add_done_callback(lambda _: raw.close())  # it may never have run
 
-    with ExitStack() as stack:
-        listeners = [stack.enter_context(listener) for listener in _listen(await _resolve(*address), room)]
+    async def _admit(self, raw: socket.socket) -> None:
         try:
-            async with asyncio.TaskGroup() as tasks:
-                for listener in listeners:
-                    tasks.create_task(accept(listener))
-        finally:
-            for transport in list(transports):
-                transport.abort()
+            async with asyncio.timeout(HANDSHAKE_S):
+                self._admitted.add(await _secure(raw, self._context, None, self._greet))
+        except OSError as error:
+            log.debug("a caller did not get through the handshake: %s", error)
 
 
 def _listen(addresses: Sequence[tuple[Any, ...]], backlog: int) -> list[socket.socket]:
