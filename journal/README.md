@@ -80,3 +80,9 @@ Simulated, seed 1, in on-time destination-PB:
 | [command-line.md](command-line.md) | The command line |
 | [console.md](console.md) | A live console that does not slow the answers |
 | [first-use.md](first-use.md) | A new user, without root, on a bare machine |
+
+## Keeping it
+
+| | |
+|---|---|
+| [order.md](order.md) | Reading the whole tree as its heir: what was merged and split, and what stays written by hand |
