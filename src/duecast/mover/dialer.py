@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import fcntl
+import itertools
 import socket
 import struct
 import termios
@@ -14,10 +15,12 @@ from yarl import URL
 
 from duecast.config import Cluster, split_address
 from duecast.mover.core.callers import Choice
+from duecast.mover.core.timing import Timing
 from duecast.mover.link import PATH, Link
 from duecast.mover.protocol import MAX_FRAME_BYTES
 from duecast.net import tls
 from duecast.net.sockets import connect
+from duecast.net.tasks import first_to_end
 from duecast.net.tasks import at_most
 
 MAX_ORDERS_BYTES = 64 << 20
@@ -28,10 +31,38 @@ class Dialer:
         self._cluster, self.mover, self._site, self._session = cluster, mover, cluster.site_of(mover), session
         self._context = tls.client_context(cluster.certificates, ("site", self._site))
         self._query = {} if mover == self._site else {"mover": mover}
+        self._beat_s = Timing(cluster.settings).beat_s
         self.choices = {
             name: Choice(self._site, cluster.movers(name), cluster.settings)
             for name in cluster.topology.neighbours()[self._site]
         }
+
+    async def any_link(self, name: str, rank: int) -> tuple[str, Link]:
+        """To whichever of the neighbour's movers answers first, the best having a head start.
+
+        So a frozen one holds up nothing. One that refuses is called again, since it may only be changing its lead.
+        """
+        movers, silence_s = self.choices[name].in_order(rank, time.monotonic()), self._cluster.settings.silence_s
+        if len(movers) == 1:
+            return movers[0], await self.link(name, movers[0], silence_s)
+        answers: list[tuple[str, Link]] = []
+
+        async def call(turn: int, mover: str) -> None:
+            await asyncio.sleep(turn * min(2 * self._beat_s, silence_s / 2 / len(movers)))
+            while True:
+                with contextlib.suppress(OSError):
+                    return answers.append((mover, await self.link(name, mover, silence_s)))
+                await asyncio.sleep(self._beat_s)
+
+        try:
+            async with asyncio.timeout(1.5 * silence_s):
+                await first_to_end(*itertools.starmap(call, enumerate(movers)))
+            for slower in movers[: movers.index(answers[0][0])]:
+                self.choices[name].failed(slower, time.monotonic())
+            return answers.pop(0)
+        finally:
+            for _, spare in answers:
+                spare.abort()
 
     async def link(self, name: str, mover: str, patience_s: float) -> Link:
         """To this one of the neighbour's movers."""
@@ -48,7 +79,7 @@ class Dialer:
         return link
 
     async def neighbour(self, name: str, path: str) -> ClientWebSocketResponse:
-        mover, _ = self.choices[name].best(0, time.monotonic())
+        mover = self.choices[name].in_order(0, time.monotonic())[0]
         address = self._cluster.address_over_link(mover, self._site)
         with self._noting_failure(name, mover):
             return await self._open(address, path, tls.identity("site", name), MAX_FRAME_BYTES)
@@ -69,8 +100,8 @@ class Dialer:
     def _noting_failure(self, name: str, mover: str) -> Iterator[None]:
         try:
             yield
-        except OSError as error:
-            self.choices[name].failed(mover, time.monotonic(), hung=isinstance(error, TimeoutError))
+        except OSError:
+            self.choices[name].failed(mover, time.monotonic())
             raise
 
     async def _open(

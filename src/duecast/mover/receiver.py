@@ -38,7 +38,6 @@ class Receiver:
         self._hung_up = asyncio.Event()
         self._choice = dialer.choices[neighbour]
         self._mover = neighbour  # the one of its movers that was called last
-        self._moving_on = False
 
     def send(self, message: ToSender) -> None:
         try:
@@ -49,23 +48,23 @@ class Receiver:
     def hang_up(self) -> None:
         """Only silence is held against the neighbour's mover. A connection also crawls when this one is busy."""
         inlet, now_s = self._core.intake.inlets[self._neighbour], time.monotonic()
-        if now_s - inlet.heard_s > inlet.patience_s:
-            self._choice.failed(self._mover, now_s, hung=True)
-        self._moving_on = True
+        if now_s - inlet.heard_s > self._core.timing.lease_s:
+            self._choice.failed(self._mover, now_s)
         self._hung_up.set()
 
     async def run(self) -> None:
         while True:
-            self._mover, patience_s = self._choice.best(self._core.rank, time.monotonic())
-            self._moving_on = False
+            called_s = time.monotonic()
             try:
-                socket = await self._dialer.link(self._neighbour, self._mover, patience_s)
+                self._mover, socket = await self._dialer.any_link(self._neighbour, self._core.rank)
             except OSError as error:
                 log.debug("cannot reach %s: %s", self._neighbour, error)
-                self._moving_on = True
+                await self._pause()
+                continue
+            await self._use(socket)
+            if self._choice.has_spares:  # another is called at once, unless each hangs up at once
+                await asyncio.sleep(called_s + self._core.timing.beat_s - time.monotonic())
             else:
-                await self._use(socket)
-            if not (self._moving_on and self._choice.untried(self._core.rank, time.monotonic())):
                 await self._pause()
 
     async def _pause(self) -> None:
@@ -119,5 +118,4 @@ class Receiver:
             case Pong():
                 intake.ponged(name, message, now_s)
                 if self._choice.would_move(self._mover, message.movers, self._core.rank, now_s):
-                    self._moving_on = True
                     self._hung_up.set()

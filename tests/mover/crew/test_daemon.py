@@ -2,6 +2,7 @@
 
 import asyncio
 import threading
+import socket
 import time
 from collections import Counter
 from pathlib import Path
@@ -11,6 +12,8 @@ from aiohttp import ClientSession, WSServerHandshakeError
 
 from duecast.mover.core.crew.messages import Hash
 from duecast.mover.core.inlet import Inlet
+from duecast.mover.core.timing import Timing
+from duecast.mover.crew.follower import Follower
 from duecast.mover.crew.stores import FollowerStore
 from duecast.mover.dialer import Dialer
 from duecast.mover.link import Link
@@ -128,6 +131,44 @@ async def test_a_lead_that_has_lost_its_network_but_not_the_store_makes_way(idle
         await rig.start("b.2")
         assert rig.crew("b")["b.2"].state == "leads"
     await cut_off
+
+
+async def test_a_follower_that_is_told_to_stop_just_as_it_loses_its_lead_does_stop(
+    rig: Rig, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    async def tidy_up_slowly(*_: object) -> None:
+        try:
+            await asyncio.Event().wait()
+        finally:
+            tidying.set()
+            await asyncio.sleep(0.2)
+
+    tidying = asyncio.Event()
+    await rig.stop("a.2")
+    monkeypatch.setattr(Follower, "_count_space", tidy_up_slowly)
+    await rig.start("a.2")
+    lead_stops = asyncio.create_task(rig.stop("a"))
+    await tidying.wait()
+    async with asyncio.timeout(10):
+        await asyncio.gather(rig.stop("a.2"), lead_stops)
+
+
+async def test_a_lead_whose_event_loop_is_held_up_for_longer_than_a_lease_stays_the_lead(rig: Rig) -> None:
+    time.sleep(1.6 * Timing(rig.cluster.settings).lease_s)  # noqa: ASYNC251
+    await asyncio.sleep(0.3)
+    assert [door.name for door in (rig.folder / "b" / "crew").glob("door@*")] == ["door@1"]
+
+
+async def test_a_neighbours_mover_that_hangs_holds_up_no_call_and_is_called_last_from_then_on(idle_rig: Rig) -> None:
+    rig = idle_rig
+    await rig.start("a")
+    with socket.create_server(("127.0.0.1", rig.ports["a.2"])):
+        async with ClientSession() as session:
+            dialer = Dialer(rig.cluster, "b", session)
+            rank = next(rank for rank in (0, 1) if dialer.choices["a"].in_order(rank, 0.0)[0] == "a.2")
+            mover, link = await dialer.any_link("a", rank)
+            link.abort()
+    assert (mover, dialer.choices["a"].in_order(rank, time.monotonic())) == ("a", ["a", "a.2"])
 
 
 async def _no_answer(*_: object) -> None:

@@ -4,13 +4,14 @@ import zlib
 from collections.abc import Sequence
 
 from duecast.model.settings import Settings
+from duecast.mover.core.timing import Timing
 
 
 class Callers:
     """The neighbours' movers that are connected to this one. Those of one neighbour divide what it may send there."""
 
     def __init__(self, settings: Settings) -> None:
-        self._quiet_s = settings.silence_s / 2  # one that has work pings more often
+        self._quiet_s = Timing(settings).lease_s  # one that has work pings twice in that time
         self._heard_s: dict[str, dict[str, float]] = {}
 
     def heard(self, neighbour: str, caller: str, now_s: float) -> None:
@@ -40,32 +41,25 @@ class Choice:
     def __init__(self, site: str, listed: Sequence[str], settings: Settings) -> None:
         self._listed, self._silence_s = listed, settings.silence_s
         self._offset = zlib.crc32(site.encode())  # or all neighbours that have one mover would choose the same
+        self.has_spares = len(listed) > 1
         self._live: Sequence[str] = ()
-        self._failures: dict[str, tuple[bool, float]] = {}  # whether it hung, and when
+        self._failed_s: dict[str, float] = {}
 
     def would_move(self, current: str, live: Sequence[str], rank: int, now_s: float) -> bool:
         """Call when the current mover says which are at work."""
         for name in {current} | set(live) - set(self._live):  # one that has just joined deserves another call
-            self._failures.pop(name, None)
+            self._failed_s.pop(name, None)
         self._live = [name for name in live if name in self._listed]
-        return current in self._live and self.best(rank, now_s)[0] != current
+        return current in self._live and self.in_order(rank, now_s)[0] != current
 
-    def failed(self, mover: str, now_s: float, *, hung: bool) -> None:
-        """One that refuses is quick to try again, and may only be changing its lead. One that hangs is neither."""
-        self._failures[mover] = hung, now_s
+    def failed(self, mover: str, now_s: float) -> None:
+        self._failed_s[mover] = now_s
 
-    def untried(self, rank: int, now_s: float) -> str | None:
-        """The best for this site's mover of that rank, of those that have not failed lately."""
-        for names in self._live, self._listed:
-            turn = (self._offset + rank) % len(names) if names else 0
-            for name in (*names[turn:], *names[:turn]) if len(self._listed) > 1 else ():
-                if name not in self._failures or now_s - self._failures[name][1] > 2 * self._silence_s:
-                    return name
-        return None
-
-    def best(self, rank: int, now_s: float) -> tuple[str, float]:
-        """Also how long to wait for an answer: not long, if there are others to try."""
-        if name := self.untried(rank, now_s):
-            return name, self._silence_s / 4
-        (hung, _), name = min((self._failures.get(name, (True, now_s)), name) for name in self._listed)
-        return name, self._silence_s / (1 if hung or len(self._listed) == 1 else 4)
+    def in_order(self, rank: int, now_s: float) -> list[str]:
+        """For this site's mover of that rank: those at work, then the others, and last those that failed lately."""
+        names: list[str] = []
+        for group in self._live, self._listed:
+            turn = (self._offset + rank) % len(group) if group else 0
+            names += [name for name in (*group[turn:], *group[:turn]) if name not in names]
+        long_ago_s = now_s - 2 * self._silence_s
+        return sorted(names, key=lambda name: max(long_ago_s, self._failed_s.get(name, long_ago_s)))

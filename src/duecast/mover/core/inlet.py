@@ -31,8 +31,9 @@ class Inlet:
         self.rate_bps = 0
         self.parts = 1
         """So many of the site's movers fetch over the link. `pull` and `rate_bps` are one part."""
-        self.patience_s = self._dead_s = settings.silence_s
-        """How long it may be silent before another connection is made, and before it is reported as dead."""
+        self._has_spares = False  # the neighbour has several movers
+        self.gap_s = 0.0
+        """The longest that the neighbour has lately been silent."""
         self.heard_s = self.fed_s = self.needed_since_s = now_s
         self.claims: dict[int, Claim] = {}
         self.slot_bytes = 0
@@ -67,6 +68,17 @@ class Inlet:
     @property
     def bytes_per_s(self) -> float:
         return self.rate_bps * self._settings.payload_share / 8
+
+    @property
+    def patience_s(self) -> float:
+        """How long it may be silent before another connection is made. A slow link must not be hung up on for ever."""
+        silence_s = self._settings.silence_s
+        return min(silence_s / 2, max(self._timing.lease_s, 1.5 * self.gap_s)) if self._has_spares else silence_s
+
+    def ping_s(self, *, in_crew: bool) -> float:
+        """Where either end has several movers, the others take over from one that is silent for a lease."""
+        usual_s = self._settings.silence_s / 5
+        return min(usual_s, self._timing.lease_s / 2) if self._has_spares or in_crew else usual_s
 
     @property
     def probing(self) -> bool:
@@ -120,9 +132,7 @@ class Inlet:
     def pong(self, pong: Pong, now_s: float) -> None:
         """A ping that queued behind this link's own data must not widen the window, which would lengthen the queue."""
         round_trip_s = max(0.0, min(now_s - pong.ping_s, self._timing.stall_s))
-        # Of several movers another is called sooner, and they get the time to change their lead twice.
-        factor = 2 if pong.movers else 1
-        self.patience_s, self._dead_s = self._settings.silence_s / factor, self._settings.silence_s * factor
+        self._has_spares = bool(pong.movers)
         self.lag_s = min(pong.lag_s, self._timing.most_lag_s)
         if pong.ping_s in self._quiet_pings_s:
             self.round_trip_s = round_trip_s
@@ -173,7 +183,7 @@ class Inlet:
 
     def take_measurement(self, now_s: float) -> int | None:
         probed_bps, self._probed_bps = self._probed_bps, None
-        if self.silent_s(now_s) > self._dead_s:
+        if self.silent_s(now_s) > self._settings.silence_s * (2 if self._has_spares else 1):  # two changes of lead
             return 0
         if probed_bps is not None and self.probing:
             return probed_bps

@@ -170,18 +170,20 @@ class Intake:
         self._stirred |= self.inlets
         current_round, slot = self._settings.round_at(leader_s), self._settings.slot_at(leader_s)
         for inlet in self.inlets.values():
+            inlet.gap_s *= LAG_FADE
             self._follow_rate(inlet, leader_s)
             if inlet.picker.round != current_round:
                 inlet.picker = Picker(inlet.pull.fetches, current_round)
             if not inlet.connected or not inlet.needed:
                 continue
             self._expire(inlet, now_s)
-            if now_s - inlet.pinged_s >= self._settings.silence_s / 5:
+            if now_s - inlet.pinged_s >= inlet.ping_s(in_crew=self.dealt is not None):
                 self._send(inlet, inlet.ping(now_s))
             if probe := inlet.probe(slot):
                 self._send(inlet, probe)
             if inlet.silent_s(now_s) > inlet.patience_s or inlet.look_into_slowness(now_s):
                 self._out.append(HangUp(inlet.neighbour))
+                inlet.gap_s = max(inlet.gap_s, inlet.silent_s(now_s))
                 self.disconnected(inlet.neighbour)
 
     def ask(self, now_s: float) -> None:
@@ -260,7 +262,7 @@ class Intake:
 
     def _heard(self, neighbour: str, now_s: float) -> Inlet:
         inlet = self._stirred[neighbour] = self.inlets[neighbour]
-        inlet.heard_s = now_s
+        inlet.gap_s, inlet.heard_s = max(inlet.gap_s, inlet.silent_s(now_s)), now_s
         return inlet
 
     def _send(self, inlet: Inlet, message: ToSender) -> None:

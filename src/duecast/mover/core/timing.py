@@ -24,8 +24,10 @@ class Timing:
         """A probe is at most this much faster than its link's declared rate, and so costs a tenth of a slot of it."""
         self.most_lag_s = settings.round_s / 8
         """The most that is asked for in addition, on account of each end being short of CPU or disk."""
-        self.lease_s = 0.4 * settings.silence_s
-        """Of a crew's lead, and of what it lends. A successor reports well before the site would count as down."""
+        self.patience_s = 0.4 * settings.silence_s
+        """Movers of one crew hang up on each other after this much silence."""
+        self.lease_s = _within(0.4, settings.round_s / 6, self.patience_s)
+        """Of a crew's lead, and of what it lends. A mover that goes costs about this long, which a round absorbs."""
         self.beat_s = self.lease_s / 8
         self.strain_s = 0.1
         """A tick that is later than this shows that the mover, not the network, was slow."""

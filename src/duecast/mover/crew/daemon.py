@@ -4,9 +4,9 @@ import asyncio
 import logging
 import time
 import uuid
-from collections.abc import AsyncIterator, Callable
-from concurrent.futures import ThreadPoolExecutor
+from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager, suppress
+from pathlib import Path
 from typing import TypeVar
 
 from aiohttp import ClientError, ClientSession
@@ -20,11 +20,12 @@ from duecast.mover.crew.keepers import FollowerKeeper, LeadKeeper
 from duecast.mover.crew.lead import Lead
 from duecast.mover.crew.seat import Seat
 from duecast.mover.crew.stores import FollowerStore, LeadStore, SharedStore
+from duecast.mover.crew.usher import Usher
 from duecast.mover.dialer import Dialer, cut
-from duecast.mover.keeper import Keeper, Threads, on
+from duecast.mover.keeper import Keeper, Threads
 from duecast.mover.record import Record
 from duecast.mover.store.disk import buckets_of, locked, roots_of
-from duecast.net.tasks import first_to_end
+from duecast.net.tasks import at_most, first_to_end
 
 log = logging.getLogger(__name__)
 _K = TypeVar("_K", bound=Keeper)
@@ -40,50 +41,32 @@ async def run_in_crew(cluster: Cluster, name: str, record: Record, session: Clie
         seat = Seat(folder, cluster.mover_addresses[name], Timing(cluster.settings).lease_s)
         if name == site:
             seat.found()
-        with ThreadPoolExecutor(1, "seat") as thread:
-            await _Crewman(cluster, name, record, session, seat, thread).run()
+        await _Crewman(cluster, name, record, session, seat).run()
 
 
 class _Crewman:
-    def __init__(
-        self,
-        cluster: Cluster,
-        name: str,
-        record: Record,
-        session: ClientSession,
-        seat: Seat,
-        thread: ThreadPoolExecutor,
-    ) -> None:
+    def __init__(self, cluster: Cluster, name: str, record: Record, session: ClientSession, seat: Seat) -> None:
         self._cluster, self._name, self._site, self._record = cluster, name, cluster.site_of(name), record
-        self._seat, self._thread, self._timing = seat, thread, Timing(cluster.settings)
+        self._seat, self._timing = seat, Timing(cluster.settings)
+        self._usher = Usher(seat, self._timing, self._complain_of_store)
         self._dialer = Dialer(cluster, name, session)
         self._lead: Lead | None = None
         self._complaint = ""
 
     async def run(self) -> None:
-        seat, in_touch_s = self._seat, time.monotonic()
-        while True:
-            await self._with_seat(seat.look)
-            if await self._with_seat(seat.take):
-                await self._take_the_lead()
-                in_touch_s = time.monotonic()
-            elif seat.token and seat.token.term and await self._follow(seat.token.address):
-                in_touch_s = time.monotonic()
-            else:
-                if time.monotonic() - in_touch_s > 2 * self._timing.lease_s:
-                    in_touch_s = time.monotonic()
-                    await first_to_end(self._offer_to_lead(), self._watch_seat(for_s=self._timing.lease_s))
-                await asyncio.sleep(self._timing.beat_s / 2)
+        await first_to_end(self._usher.run(), self._take_turns())
 
-    async def _with_seat(self, work: Callable[[], bool | None]) -> bool | None:
-        """None if the store fails."""
-        try:
-            return await on(self._thread, work)
-        except OSError as error:
-            self._complain(
-                f"cannot use {error.filename}: {error.strerror}. Is the store mounted, and did {self._site} start?"
-            )
-            return None
+    async def _take_turns(self) -> None:
+        """Each turn is a task, since a task group that is failing swallows a cancellation, and with it a SIGTERM."""
+        usher = self._usher
+        while True:
+            turn = self._take_the_lead(usher.term) if usher.leads else self._stand_by(usher.address)
+            await first_to_end(turn, usher.wait_for_change(usher.term, usher.leads))
+
+    def _complain_of_store(self, error: OSError) -> None:
+        self._complain(
+            f"cannot use {error.filename}: {error.strerror}. Is the store mounted, and did {self._site} start?"
+        )
 
     def _complain(self, text: str) -> None:
         if text != self._complaint:
@@ -92,43 +75,52 @@ class _Crewman:
 
     # Leading.
 
-    async def _take_the_lead(self) -> None:
-        log.info("%s leads the movers of %s, in %s", self._name, self._site, self._seat.door.name)
+    async def _take_the_lead(self, term: int) -> None:
+        door = self._seat.door_of(term)
+        log.info("%s leads the movers of %s, in %s", self._name, self._site, door.name)
         try:
-            await first_to_end(self._work_as_lead(), self._keep_seat())
+            await first_to_end(self._work_as_lead(door), self._wait_to_make_way())
         except* OSError:
             if self._seat.holds():  # otherwise it has only found the door shut
                 raise
-        self._lead = None
-        self._seat.give_up(self._timing.lease_s)
-        log.warning("%s no longer leads", self._name)
+        finally:
+            self._lead = None
+            self._usher.make_way(term)
+            log.warning("%s no longer leads", self._name)
 
-    async def _work_as_lead(self) -> None:
+    async def _work_as_lead(self, door: Path) -> None:
         buckets = buckets_of(self._cluster, self._site, self._seat.holds)
-        store = LeadStore(self._seat.door, roots_of(self._cluster, self._site), buckets)
+        store = LeadStore(door, roots_of(self._cluster, self._site), buckets)
         async with self._keeper(LeadKeeper, self._core(LeadCore), store, self._record) as keeper:
+            keeper.door = door
             self._lead = Lead(self._cluster, keeper, self._dialer, self._seat)
             await self._lead.run()
 
-    async def _keep_seat(self) -> None:
-        """Until another has it, or the store does not answer, or the site would do better with another."""
-        seat, lease_s = self._seat, self._timing.lease_s
-        with suppress(TimeoutError):
-            while True:
-                async with asyncio.timeout(seat.until_s + 2 * lease_s - time.monotonic()):
-                    while (beaten := await self._with_seat(seat.beat)) is None:
-                        await asyncio.sleep(self._timing.beat_s)
-                    unheard = await self._with_seat(seat.take_unheard)
-                if not beaten or (self._lead and self._lead.should_make_way(asked=bool(unheard))):
-                    return
-                await asyncio.sleep(self._timing.beat_s)
+    async def _wait_to_make_way(self) -> None:
+        """Until the store does not answer, or the site would do better with another lead."""
+        while time.monotonic() < self._seat.until_s + 2 * self._timing.patience_s:
+            asked, self._usher.asked = self._usher.asked, False
+            if self._lead and self._lead.should_make_way(asked=asked):
+                return
+            await asyncio.sleep(self._timing.beat_s)
 
     # Following.
+
+    async def _stand_by(self, address: str) -> None:
+        """A new lead takes a moment to open its port. There is no address until somebody has led."""
+        in_touch_s = time.monotonic()
+        while True:
+            if address and await self._follow(address):
+                in_touch_s = time.monotonic()
+            elif address and time.monotonic() - in_touch_s > 2 * self._timing.patience_s:
+                await at_most(self._timing.patience_s, self._offer_to_lead())
+                in_touch_s = time.monotonic()
+            await asyncio.sleep(self._timing.beat_s / 2)
 
     async def _follow(self, address: str) -> bool:
         """Returns whether the lead answered."""
         try:
-            socket = await self._dialer.lead(address, max(self._timing.beat_s, self._seat.stale_in_s()))
+            socket = await self._dialer.lead(address, self._timing.patience_s)
         except (ClientError, OSError) as error:
             self._complain(f"cannot reach the lead at {address}: {str(error) or 'no answer'}")
             return False
@@ -139,35 +131,22 @@ class _Crewman:
         record = self._record.only(FOLLOWERS_EVENTS)
         try:
             async with self._keeper(FollowerKeeper, self._core(FollowerCore), store, record) as keeper:
-                await first_to_end(
-                    Follower(self._cluster, keeper, self._dialer, socket, address).run(), self._watch_seat()
-                )
+                await Follower(self._cluster, keeper, self._dialer, socket, address).run()
         except* LostLead as lost:
             log.warning("lost the lead: %s", lost.exceptions[0])
         finally:
             await cut(socket)
         return True
 
-    async def _watch_seat(self, for_s: float | None = None) -> None:
-        """So that the wait for a lead that has died has begun by the time that anyone notices."""
-        with suppress(TimeoutError):
-            async with asyncio.timeout(for_s):
-                while True:
-                    await self._with_seat(self._seat.look)
-                    await asyncio.sleep(self._timing.beat_s / 2)
-
     async def _offer_to_lead(self) -> None:
         """A lead that has lost its network may still have its disk. It makes way if it hears no controller either."""
 
         async def call(controller: str) -> None:
-            try:
+            with suppress(ClientError, OSError):
                 await cut(await self._dialer.controller(controller))
-            except (ClientError, OSError):
-                return
-            await self._with_seat(self._seat.note_unheard)
+                await asyncio.to_thread(self._seat.note_unheard)
 
-        if self._seat.token:
-            await asyncio.gather(*map(call, self._cluster.controllers))
+        await asyncio.gather(*map(call, self._cluster.controllers))
 
     # Either.
 

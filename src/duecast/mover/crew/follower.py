@@ -75,7 +75,7 @@ class Follower(Mover):
 
     async def _listen(self) -> None:
         while True:
-            frame = await self._socket.receive(timeout=self._crew.timing.lease_s)
+            frame = await self._socket.receive(timeout=self._crew.timing.patience_s)
             if frame.type != WSMsgType.BINARY:
                 raise ConnectionResetError("it has hung up")
             match message := protocol.decode(TO_FOLLOWER, frame.data):

@@ -63,19 +63,19 @@ class Lead(Mover):
         self._crew, self._seat, self._stirred = keeper.core, seat, asyncio.Event()
         super().__init__(cluster, keeper, dialer)
         self._crew.listed = cluster.movers(self._crew.site)
-        self._hasher = keeper.store.hasher = CrewHasher(keeper.store.hasher.closed, self._crew.timing.lease_s)
+        self._hasher = keeper.store.hasher = CrewHasher(keeper.store.hasher.closed, self._crew.timing.patience_s)
         self._lines: dict[Member, _Line] = {}
         self._to_collect: set[str] = set()
         self._collect_soon = asyncio.Event()
         self._heard_s = time.monotonic()  # when it last had a controller
-        self._control.may_speak, keeper.door = seat.holds, seat.door
+        self._control.may_speak = seat.holds
         keeper.listeners.append(self._tell_change)
 
     def should_make_way(self, *, asked: bool) -> bool:
         """Call at every beat. It is `asked` by a mover that reaches a controller, but not this lead."""
         now_s = time.monotonic()
         self._heard_s = now_s if self._control.leader else self._heard_s
-        return self._crew.should_make_way(now_s) or (asked and now_s - self._heard_s > self._crew.timing.lease_s)
+        return self._crew.should_make_way(now_s) or (asked and now_s - self._heard_s > self._crew.timing.patience_s)
 
     def _routes(self) -> list[web.RouteDef]:
         return [web.get("/v1/crew", self._attend)]
@@ -165,7 +165,7 @@ class Lead(Mover):
             self._stirred.set()
 
     async def _receive(self, socket: web.WebSocketResponse) -> ToLead:
-        frame = await socket.receive(timeout=self._crew.timing.lease_s)
+        frame = await socket.receive(timeout=self._crew.timing.patience_s)
         if frame.type != WSMsgType.BINARY:
             raise ConnectionResetError("it has hung up")
         return protocol.decode(TO_LEAD, frame.data)

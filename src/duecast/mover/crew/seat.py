@@ -39,12 +39,15 @@ class Seat:
         """As last seen."""
         self.until_s = -math.inf
         """When this mover's lease ends, on its monotonic clock."""
-        self._since_s = 0.0
+        self._since_s = self._looked_s = 0.0
 
     @property
     def door(self) -> Path:
         assert self.token
-        return self._folder / f"door@{self.token.term}"
+        return self.door_of(self.token.term)
+
+    def door_of(self, term: int) -> Path:
+        return self._folder / f"door@{term}"
 
     def holds(self) -> bool:
         return time.monotonic() < self.until_s
@@ -67,10 +70,13 @@ class Seat:
             delete_tree(draft)
 
     def look(self) -> None:
+        if (now_s := time.monotonic()) - self._looked_s > self._lease_s:  # what held up this mover may hold up the lead
+            self._since_s = max(self._since_s, now_s - self._lease_s / 2)
         names = (path.name.split("@", 3) for path in self._folder.iterdir() if path.name.startswith("lead@"))
         token = max((Token(int(term), int(beat), address) for _, term, beat, address in names), default=self.token)
         if token != self.token:
             self.token, self._since_s = token, time.monotonic()
+        self._looked_s = time.monotonic()
 
     def take(self) -> bool:
         """If the token has stood still for long enough, or nobody has ever led."""

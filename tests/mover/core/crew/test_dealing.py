@@ -9,6 +9,7 @@ from duecast.mover.core.crew.member import FollowerCore
 from duecast.mover.core.crew.messages import Grant, Report
 from duecast.mover.core.instructions import Send
 from duecast.mover.core.stock import Stored
+from duecast.mover.core.timing import Timing
 from duecast.mover.protocol import Ask, Cancel, Have, Pace
 from tests.mover.core.story import CHUNK_BYTES, DATA, RATE_BPS, SETTINGS, fetch, pull
 
@@ -105,7 +106,20 @@ def test_the_chunks_of_one_that_left_are_dealt_again_only_after_a_look_in_the_st
 def test_no_grant_outlasts_the_leads_lease_by_the_followers_own_clock() -> None:
     crew = Crew()
     crew.lead.hear(crew.other, Report(sent_s=1000.0), 5.0)
-    assert 1000.4 < crew.lead.grants(lease_until_s=5.5, now_s=5.3)[crew.other].until_s < 1000.5
+    assert 1000.2 < crew.lead.grants(lease_until_s=5.3, now_s=5.1)[crew.other].until_s < 1000.3
+
+
+def test_a_lease_after_a_follower_falls_silent_its_chunks_and_its_share_are_free_and_it_may_still_come_back() -> None:
+    crew, lease_s = Crew(), Timing(SETTINGS).lease_s
+    crew.lead.hear(crew.other, Report(1.0, crew.grant.number, connected=("x",), callers={"x": (1, 1)}), 1.0)
+    assert crew.lead.grants(9.0, 1.0)[crew.other].until_s < 1.0 + lease_s
+    for now_s, share, returned in (0.99 + lease_s, 0.0, {}), (1.01 + lease_s, 1.0, {DATA.id: crew.others}):
+        crew.lead.callers.heard("x", "x", now_s)
+        crew.lead.grants(9.0, now_s)
+        assert (crew.lead.share("x", "x", now_s), crew.lead.dealer.returned) == (share, returned)
+    crew.now_s = 2.0
+    crew.wait(0.1)
+    assert crew.others
 
 
 def test_a_follower_asks_only_for_what_it_is_dealt_and_stops_everything_when_its_grant_runs_out() -> None:

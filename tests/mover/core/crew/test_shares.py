@@ -1,4 +1,5 @@
 import random
+from collections import defaultdict
 from collections.abc import Hashable
 
 import pytest
@@ -9,26 +10,30 @@ from duecast.mover.core.crew.shares import Shares
 BUSY, IDLE = {"x": (1, 1)}, {"x": (0, 1)}
 
 
+def until(end_s: float) -> dict[Hashable, float]:
+    return defaultdict(lambda: end_s)
+
+
 def test_a_newcomer_gets_its_share_only_when_the_other_has_obeyed_its_cut() -> None:
     shares = Shares()
-    assert shares.lend({"old": BUSY}, 1, 1.0, 0.0) == {"old": {"x": 1.0}}
-    assert shares.lend({"old": BUSY, "new": BUSY}, 2, 1.1, 0.1) == {"old": {"x": 0.5}, "new": {"x": 0.0}}
+    assert shares.lend({"old": BUSY}, 1, until(1.0), 0.0) == {"old": {"x": 1.0}}
+    assert shares.lend({"old": BUSY, "new": BUSY}, 2, until(1.1), 0.1) == {"old": {"x": 0.5}, "new": {"x": 0.0}}
     shares.obeyed("old", 1)
-    assert shares.lend({"old": BUSY, "new": BUSY}, 3, 1.2, 0.2)["new"] == {"x": 0.0}
+    assert shares.lend({"old": BUSY, "new": BUSY}, 3, until(1.2), 0.2)["new"] == {"x": 0.0}
     shares.obeyed("old", 2)
-    assert shares.lend({"old": BUSY, "new": BUSY}, 4, 1.3, 0.3)["new"] == {"x": 0.5}
+    assert shares.lend({"old": BUSY, "new": BUSY}, 4, until(1.3), 0.3)["new"] == {"x": 0.5}
 
 
 def test_what_a_silent_mover_has_is_lent_again_only_when_it_has_run_out() -> None:
     shares = Shares()
-    shares.lend({"silent": BUSY, "other": BUSY}, 1, 1.0, 0.0)
-    assert shares.lend({"other": BUSY}, 2, 1.9, 0.9) == {"other": {"x": 0.5}}
-    assert shares.lend({"other": BUSY}, 3, 2.0, 1.0) == {"other": {"x": 1.0}}
+    shares.lend({"silent": BUSY, "other": BUSY}, 1, until(1.0), 0.0)
+    assert shares.lend({"other": BUSY}, 2, until(1.9), 0.9) == {"other": {"x": 0.5}}
+    assert shares.lend({"other": BUSY}, 3, until(2.0), 1.0) == {"other": {"x": 1.0}}
 
 
 def test_a_link_goes_to_those_who_are_being_fetched_from() -> None:
-    assert Shares().lend({1: BUSY, 2: IDLE, 3: {}}, 1, 1.0, 0.0) == {1: {"x": 1.0}, 2: {"x": 0.0}, 3: {}}
-    assert Shares().lend({1: IDLE, 2: IDLE}, 1, 1.0, 0.0) == {1: {"x": 0.5}, 2: {"x": 0.5}}
+    assert Shares().lend({1: BUSY, 2: IDLE, 3: {}}, 1, until(1.0), 0.0) == {1: {"x": 1.0}, 2: {"x": 0.0}, 3: {}}
+    assert Shares().lend({1: IDLE, 2: IDLE}, 1, until(1.0), 0.0) == {1: {"x": 0.5}, 2: {"x": 0.5}}
 
 
 @pytest.mark.parametrize("seed", range(20))
@@ -40,7 +45,7 @@ def test_the_shares_in_force_never_exceed_the_link_however_late_grants_arrive(se
     for number in range(1, 500):
         now_s = number / 10
         callers = {member: {"x": (dice.randrange(3), 2)} for member in on_the_way if dice.random() < 0.8}
-        for member, own in shares.lend(callers, number, now_s + 1, now_s).items():
+        for member, own in shares.lend(callers, number, until(now_s + 1), now_s).items():
             on_the_way[member].append((number, now_s + 1, own["x"]))
         for member, grants in on_the_way.items():
             while grants and dice.random() < 0.6:

@@ -41,6 +41,7 @@ class LeadCore(MemberCore):
         """The site's movers, by the cluster file."""
         self._own = Member(name, Report(now_s), now_s)
         self._members = [self._own]
+        self._present = [self._own]  # those that have been heard within a lease
         self._best_placed_s = now_s
         self._shares, self._number = Shares(), 0
         self._readings = {link: Readings(self.timing.measure_s / 3) for link in neighbours}
@@ -68,22 +69,21 @@ class LeadCore(MemberCore):
         """Those that must be sent. None outlasts the lead's own lease, so a successor starts with nothing lent."""
         self.hear(self._own, self.report(now_s), now_s)
         self._number += 1
+        self._note_who_is_present(now_s)
         fetchers = {link: self._fetchers(link) for link in self._readings}
         for link, readings in self._readings.items():
-            readings.divide(fetchers[link] or self._members)
+            readings.divide(fetchers[link] or self._present)
         leader_s = self.leader_s(now_s)
-        # At first the others are still finding this lead, and may be writing what the last one dealt them.
-        if self._started_s + self.timing.lease_s / 4 < now_s < lease_until_s:
+        if now_s < lease_until_s:
             self.dealer.deal(fetchers, self.intake.room_bytes, self.settings.round_at(leader_s), now_s)
             self.intake.short_of_room |= self.dealer.short_of_room
-        callers: dict[Hashable, dict[str, tuple[int, int]]] = {
-            member: member.report.callers for member in self._members
-        }
-        shares, dealt = self._shares.lend(callers, self._number, lease_until_s, now_s), self.dealer.dealt()
-        common = leader_s, tuple(m.name for m in self._members), {link: len(each) for link, each in fetchers.items()}
+        callers: dict[Hashable, dict[str, tuple[int, int]]] = {each: each.report.callers for each in self._present}
+        ends_s: dict[Hashable, float] = {m: min(lease_until_s, m.heard_s + self.timing.lease_s) for m in self._present}
+        shares, dealt = self._shares.lend(callers, self._number, ends_s, now_s), self.dealer.dealt()
+        common = leader_s, tuple(m.name for m in self._present), {link: len(each) for link, each in fetchers.items()}
         grants = {}
-        for member in self._members:
-            left_s = lease_until_s - member.heard_s
+        for member in self._present:
+            left_s = ends_s[member] - member.heard_s
             until_s = member.report.sent_s + max(-1.0, min(left_s, CLOCK_SLACK * left_s))
             own = {dataset: tuple(runs(chunks)) for dataset, chunks in dealt.get(member, {}).items()}
             grant, last = Grant(self._number, until_s, *common, shares[member], own), member.granted
@@ -118,8 +118,15 @@ class LeadCore(MemberCore):
             states[member.name] = MoverState(member.name, "leads" if leads else "follows", member.report.received_bytes)
         return tuple(states.values())
 
+    def _note_who_is_present(self, now_s: float) -> None:
+        """The grant of one that has been silent for a lease has run out. It needs no new connection to get another."""
+        present = [member for member in self._members if now_s - member.heard_s < self.timing.lease_s]
+        for member in set(self._present).intersection(self._members).difference(present):
+            self.dealer.leave(member)
+        self._present = present
+
     def _fetchers(self, link: str) -> list[Hashable]:
-        return [member for member in self._members if link in member.report.connected]
+        return [member for member in self._present if link in member.report.connected]
 
     def _measurements(self, now_s: float) -> dict[str, int]:
         measured_bps = {}

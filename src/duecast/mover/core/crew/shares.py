@@ -26,7 +26,11 @@ class Shares:
             del loans[0]
 
     def lend(
-        self, callers: Mapping[Hashable, Mapping[str, tuple[int, int]]], number: int, until_s: float, now_s: float
+        self,
+        callers: Mapping[Hashable, Mapping[str, tuple[int, int]]],
+        number: int,
+        ends_s: Mapping[Hashable, float],
+        now_s: float,
     ) -> dict[Hashable, dict[str, float]]:
         """Each link goes to the members at which the neighbour's movers are fetching, or else are connected."""
         self._loans = {
@@ -47,9 +51,9 @@ class Shares:
                 total[link] = total.get(link, 0.0) + max(0.0, shares[link] - own)
             loans = self._loans.setdefault(member, [])
             if loans and loans[-1].shares == shares:
-                loans[-1].until_s = until_s
+                loans[-1].until_s = max(loans[-1].until_s, ends_s[member])
             else:
-                loans.append(_Loan(number, until_s, shares))
+                loans.append(_Loan(number, ends_s[member], shares))
         return granted
 
 
