@@ -20,8 +20,7 @@ from duecast.mover.link import PATH, Link
 from duecast.mover.protocol import MAX_FRAME_BYTES
 from duecast.net import tls
 from duecast.net.sockets import connect
-from duecast.net.tasks import first_to_end
-from duecast.net.tasks import at_most
+from duecast.net.tasks import at_most, first_to_end
 
 MAX_ORDERS_BYTES = 64 << 20
 

@@ -51,13 +51,12 @@ class _Crewman:
         self._usher = Usher(seat, self._timing, self._complain_of_store)
         self._dialer = Dialer(cluster, name, session)
         self._lead: Lead | None = None
-        self._complaint = ""
+        self._complaint, self._in_touch_s = "", 0.0
 
     async def run(self) -> None:
         await first_to_end(self._usher.run(), self._take_turns())
 
     async def _take_turns(self) -> None:
-        """Each turn is a task, since a task group that is failing swallows a cancellation, and with it a SIGTERM."""
         usher = self._usher
         while True:
             turn = self._take_the_lead(usher.term) if usher.leads else self._stand_by(usher.address)
@@ -108,22 +107,22 @@ class _Crewman:
 
     async def _stand_by(self, address: str) -> None:
         """A new lead takes a moment to open its port. There is no address until somebody has led."""
-        in_touch_s = time.monotonic()
+        self._in_touch_s = time.monotonic()
         while True:
-            if address and await self._follow(address):
-                in_touch_s = time.monotonic()
-            elif address and time.monotonic() - in_touch_s > 2 * self._timing.patience_s:
-                await at_most(self._timing.patience_s, self._offer_to_lead())
-                in_touch_s = time.monotonic()
+            if address:
+                # In a task of its own: a task group that is failing swallows a cancellation, and so would a SIGTERM.
+                await first_to_end(self._follow(address))
+                if time.monotonic() - self._in_touch_s > 2 * self._timing.patience_s:
+                    await at_most(self._timing.patience_s, self._offer_to_lead())
+                    self._in_touch_s = time.monotonic()
             await asyncio.sleep(self._timing.beat_s / 2)
 
-    async def _follow(self, address: str) -> bool:
-        """Returns whether the lead answered."""
+    async def _follow(self, address: str) -> None:
         try:
             socket = await self._dialer.lead(address, self._timing.patience_s)
         except (ClientError, OSError) as error:
             self._complain(f"cannot reach the lead at {address}: {str(error) or 'no answer'}")
-            return False
+            return
         self._complaint = ""
         log.info("%s follows the lead at %s", self._name, address)
         folder = self._cluster.resolve(self._cluster.sites[self._site].store).resolve()
@@ -136,7 +135,7 @@ class _Crewman:
             log.warning("lost the lead: %s", lost.exceptions[0])
         finally:
             await cut(socket)
-        return True
+        self._in_touch_s = time.monotonic()
 
     async def _offer_to_lead(self) -> None:
         """A lead that has lost its network may still have its disk. It makes way if it hears no controller either."""
