@@ -1,11 +1,20 @@
 import os
+import time
+from collections.abc import Iterator
+from contextlib import ExitStack
 from pathlib import Path
 
 import pytest
 
-from duecast.mover.store.disk import buckets_of, open_store
+from duecast.mover.crew.stores import LeadStore
+from duecast.mover.store.buckets.fence import Fence
+from duecast.mover.store.disk import buckets_of, locked, open_store
+from duecast.mover.store.interface import Copy
 from tests.mover.rig import Rig, until
+from tests.mover.store.media import fill
 from tests.mover.weed import Weed
+
+CONTENT = b"precious" * 1000
 
 pytestmark = pytest.mark.cluster
 
@@ -32,8 +41,59 @@ async def test_two_crews_copy_from_bucket_to_bucket_and_onward(weed: Weed, tmp_p
     finally:
         await rig.close()
 
-    with open_store(tmp_path / "b", [], buckets_of(rig.cluster, "b", may_change=lambda: False)) as store:
-        store.remove(*store.recover()[0])
-        with pytest.raises(OSError, match="lease"):
-            store.sweep()
-    assert weed.get(f"{replicas}/{dataset.folder}/file") == content
+
+class Leads:
+    """Successive leads of one site, whose replicas go to a bucket."""
+
+    def __init__(self, weed: Weed, folder: Path, ending: ExitStack) -> None:
+        self._rig = Rig(folder, "a-b", sites={"b": {"s3": weed.settings(weed.new_prefix())}})
+        (self._rig.data / "file").write_bytes(CONTENT)
+        source = ending.enter_context(open_store(folder / "a", [self._rig.data]))
+        self._original, self._ending = source.publish(str(self._rig.data), None, 100_000), ending
+        self._door = ending.enter_context(locked(folder / "b", shared=True)) / "door"
+        self._door.symlink_to(".")
+
+    def next(self) -> tuple[LeadStore, Copy]:
+        """It finishes the removals that it finds, and lands the dataset."""
+        self._door = self._door.rename(f"{self._door}+")
+        store = LeadStore(self._door, (), buckets_of(self._rig.cluster, "b", self._door))
+        self._ending.callback(store.release)
+        store.recover()
+        store.sweep()
+        copy = fill(store.create(self._original.manifest), self._original)
+        assert copy.land(1.0)
+        return store, copy
+
+
+@pytest.fixture
+def leads(weed: Weed, tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Iterator[Leads]:
+    monkeypatch.setattr("duecast.mover.store.buckets.fence.VALID_S", 4.0)
+    with ExitStack() as ending:
+        yield Leads(weed, tmp_path, ending)
+
+
+@pytest.mark.parametrize("frozen_in", ["_clock_ahead_s", "_send"], ids=["before it signs", "after its last look"])
+def test_a_lead_that_freezes_in_a_removal_cannot_delete_from_the_replica_that_its_successor_lands(
+    weed: Weed, leads: Leads, monkeypatch: pytest.MonkeyPatch, frozen_in: str
+) -> None:
+    def freeze(fence: Fence, *arguments: object) -> object:
+        if "/file" in str(arguments):
+            monkeypatch.setattr(Fence, frozen_in, go_on)
+            leads.next()
+        return go_on(fence, *arguments)
+
+    (store, copy), go_on = leads.next(), getattr(Fence, frozen_in)
+    monkeypatch.setattr(Fence, frozen_in, freeze)
+    store.remove(copy)
+    with pytest.raises(OSError, match="403" if frozen_in == "_send" else "taken the lead"):
+        store.sweep()
+    assert weed.get(f"{copy.location}/file") == CONTENT
+
+
+def test_a_lead_whose_clock_is_so_far_ahead_that_a_signature_would_outlast_it_says_so(
+    leads: Leads, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    date = time.time
+    monkeypatch.setattr(time, "time", lambda: date() + 60)
+    with pytest.raises(OSError, match="ahead of the bucket's"):
+        leads.next()

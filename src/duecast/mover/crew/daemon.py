@@ -88,7 +88,7 @@ class _Crewman:
             log.warning("%s no longer leads", self._name)
 
     async def _work_as_lead(self, door: Path) -> None:
-        buckets = buckets_of(self._cluster, self._site, self._seat.holds)
+        buckets = buckets_of(self._cluster, self._site, door)
         store = LeadStore(door, roots_of(self._cluster, self._site), buckets)
         async with self._keeper(LeadKeeper, self._core(LeadCore), store, self._record) as keeper:
             keeper.door = door

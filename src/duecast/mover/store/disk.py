@@ -14,7 +14,7 @@ import os
 import shutil
 import threading
 import uuid
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Iterator, Sequence
 from contextlib import AbstractContextManager, contextmanager
 from pathlib import Path
 from typing import TYPE_CHECKING
@@ -74,12 +74,12 @@ def open_store(folder: Path, roots: Sequence[Path], buckets: "Buckets | None" = 
                 buckets.close()
 
 
-def buckets_of(cluster: Cluster, site: str, may_change: Callable[[], bool] = lambda: True) -> "Buckets | None":
+def buckets_of(cluster: Cluster, site: str, door: Path | None = None) -> "Buckets | None":
     if not cluster.sites[site].s3:
         return None
     from duecast.mover.store.buckets.shelf import Buckets  # only here, so that other movers never load obstore
 
-    return Buckets(cluster, site, may_change)
+    return Buckets(cluster, site, door)
 
 
 def roots_of(cluster: Cluster, site: str) -> list[Path]:

@@ -10,7 +10,7 @@ import tomllib
 from collections.abc import Callable, Iterator
 from datetime import timedelta
 from pathlib import Path
-from typing import NamedTuple, TypeVar
+from typing import NamedTuple, TypeAlias, TypeVar
 
 import msgspec
 from obstore.exceptions import BaseError, PermissionDeniedError
@@ -19,6 +19,7 @@ from obstore.store import S3Store
 from duecast.config import S3Entry
 from duecast.model.errors import Invalid
 from duecast.model.settings import Settings
+from duecast.mover.store.buckets.fence import Fence
 from duecast.mover.store.interface import Damaged
 
 _T = TypeVar("_T")
@@ -41,6 +42,9 @@ class Object(NamedTuple):
     tag: str | None
 
 
+Each: TypeAlias = Callable[[Callable[[Object], None], list[Object]], Iterator[None]]
+
+
 def read_credentials(path: Path) -> Credentials:
     try:
         return msgspec.convert(tomllib.loads(path.read_text()), Credentials)
@@ -52,14 +56,9 @@ def read_credentials(path: Path) -> Credentials:
 
 class Bucket:
     def __init__(
-        self,
-        name: str,
-        entry: S3Entry,
-        credentials: Credentials | None,
-        settings: Settings,
-        may_change: Callable[[], bool],
+        self, name: str, entry: S3Entry, credentials: Credentials | None, settings: Settings, fence: Fence | None
     ) -> None:
-        self._may_change = may_change
+        self._fence = fence
         access = {"endpoint": entry.endpoint, "region": entry.region}
         access |= msgspec.structs.asdict(credentials) if credentials else {}
 
@@ -127,17 +126,31 @@ class Bucket:
         at_once = max(1, UPLOADING_BYTES // part_bytes)
         self._change(key, lambda: self._slow.put(key, blocks, chunk_size=part_bytes, max_concurrency=at_once))
 
-    def delete(self, key: str) -> None:
-        if self.find(key):
-            self._change(key, lambda: self._slow.delete(key))
+    def write_marker(self, key: str, data: bytes) -> None:
+        if fence := self._fence:
+            self._call(key, lambda: fence.write(self._slow, key, data))
+        else:
+            self.write(key, data)
 
-    def delete_page(self, page: list[Object]) -> None:
-        self._change(page[0].key, lambda: self._slow.delete([found.key for found in page]))
+    def delete(self, key: str) -> None:
+        if found := self.find(key):
+            self._delete(found)
+
+    def delete_page(self, page: list[Object], each: Each) -> None:
+        """A request for many objects cannot be made to expire."""
+        if self._fence:
+            list(each(self._delete, page))
+        else:
+            self._call(page[0].key, lambda: self._slow.delete([found.key for found in page]))
+
+    def _delete(self, found: Object) -> None:
+        fence, key = self._fence, found.key
+        self._call(key, lambda: fence.delete(self._slow, key) if fence else self._slow.delete(key))
 
     def _change(self, key: str, request: Callable[[], object]) -> None:
-        """A bucket has no fence, so a crew's lead looks at its lease before each request."""
-        if not self._may_change():
-            raise InterruptedError(errno.EINTR, "the mover's lease has run out")
+        """One that comes late stores bytes that belong there, which does no harm."""
+        if self._fence:
+            self._fence.check()
         self._call(key, request)
 
     def _call(self, key: str, request: Callable[[], _T]) -> _T:

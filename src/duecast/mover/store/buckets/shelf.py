@@ -6,7 +6,6 @@ last object is gone. So nothing is ever deleted that this mover did not write, a
 """
 
 import threading
-from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -16,6 +15,7 @@ from duecast.config import Cluster, is_bucket_url, split_bucket_url
 from duecast.model.errors import Invalid
 from duecast.mover.manifest import Manifest
 from duecast.mover.store.buckets.client import Bucket, read_credentials
+from duecast.mover.store.buckets.fence import Fence
 from duecast.mover.store.buckets.survey import survey
 from duecast.mover.store.buckets.tree import BucketReplica, BucketTree, Place, delete_replica
 from duecast.mover.store.files import replace_file, sync_path
@@ -30,18 +30,19 @@ def _note_for(url: str) -> str:
 
 
 class Buckets:
-    def __init__(self, cluster: Cluster, site: str, may_change: Callable[[], bool]) -> None:
-        self._may_change = may_change
+    def __init__(self, cluster: Cluster, site: str, door: Path | None) -> None:
+        """A crew's lead gives its `door` into the store."""
         entry = cluster.sites[site]
         assert entry.s3
         self._entry, self._settings = entry.s3, cluster.settings
         self._roots = [root for root in entry.roots if is_bucket_url(root)]
         file = entry.s3.credentials_file
         self._credentials = read_credentials(cluster.resolve(file)) if file else None
-        self._removals = cluster.resolve(entry.store) / "removals"
+        self._removals = (door or cluster.resolve(entry.store)) / "removals"
         self._buckets: dict[str, Bucket] = {}
         self._pools: dict[str, ThreadPoolExecutor] = {}
         self._opening, self._deleting, self._closed = threading.Lock(), threading.Lock(), threading.Event()
+        self._fence = Fence(door, self._closed) if door else None
 
     def original(self, url: str, listing: Path, manifest: Manifest) -> BucketTree:
         return BucketTree(self._place(url), listing, manifest)
@@ -107,6 +108,6 @@ class Buckets:
         name, prefix = split_bucket_url(url, "path")
         with self._opening:
             if name not in self._buckets:
-                self._buckets[name] = Bucket(name, self._entry, self._credentials, self._settings, self._may_change)
+                self._buckets[name] = Bucket(name, self._entry, self._credentials, self._settings, self._fence)
                 self._pools[name] = ThreadPoolExecutor(REQUESTS_AT_ONCE, "request")
         return Place(self._buckets[name], prefix, self._pools[name])

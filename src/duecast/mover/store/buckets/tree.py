@@ -135,7 +135,7 @@ class BucketReplica(BucketTree):
         send(_File(f"{self._place.prefix}.listing", self._listing_offset, self.manifest.listing_bytes))
 
     def mark_complete(self) -> None:
-        self._bucket.write(_marker(self._place), msgspec.json.encode(self.manifest.dataset()))
+        self._bucket.write_marker(_marker(self._place), msgspec.json.encode(self.manifest.dataset()))
 
     def _key(self, names: Names) -> str:
         key = super()._key(names)
@@ -151,7 +151,7 @@ def delete_replica(place: Place, enough: Callable[[], bool]) -> bool:
     for page in _pages_of(place):
         if enough():
             return False
-        place.bucket.delete_page(page)
+        place.bucket.delete_page(page, place.each)
     return True
 
 
