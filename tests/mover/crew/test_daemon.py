@@ -1,8 +1,8 @@
 """Site `a` has two movers, `b` three and `c` one. Crashes and freezes are in tests/cluster/test_several_movers.py."""
 
 import asyncio
-import threading
 import socket
+import threading
 import time
 from collections import Counter
 from pathlib import Path
