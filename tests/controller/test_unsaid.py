@@ -10,9 +10,7 @@ from typing import Any
 
 import pytest
 
-from duecast.controller.api.operations import OPERATIONS, EventFilter, RequestFilter
 from duecast.controller.commits import Commits
-from duecast.controller.decider import Decider
 from duecast.controller.metrics import Metrics
 from duecast.model.api import Submission
 from duecast.model.errors import Unavailable
@@ -53,46 +51,6 @@ async def test_orders_go_between_the_commits_and_each_commit_serves_two_answers(
         await done.wait()
         loop.cancel()
     assert story == ["commit", "orders", "commit", "orders", "first", "commit", "second", "read"]
-
-
-async def test_only_calls_that_could_show_an_inherited_yes_wait_for_its_decision() -> None:
-    stage = Stage("a-b a-c")
-    older, dataset = stage.promise("a", "b", 10, 4000), stage.publish("a", 10)
-    unsaid = stage.core.submit(
-        Submission(dataset=dataset.id, destinations=("b",), within_s=120), "k", CALLER, stage.now_s
-    )
-    stage.save()
-    stage.silent = {"c"}
-    stage.fail_over()
-
-    async def commit(_: Mapping[str, bytes | None]) -> None:
-        pass
-
-    term: Any = SimpleNamespace(commit=commit, holds=lambda: True)
-    clock: Any = SimpleNamespace(now_s=lambda: stage.now_s)
-    commits = Commits(term, clock, Metrics(), lambda _: None)
-    decider = Decider(clock, commits, Metrics())
-    leadership: Any = SimpleNamespace(decider=decider, commits=commits, clock=clock, cluster=stage, name="leader")
-
-    def call(name: str, given: object = None, **path: str) -> asyncio.Task[Any]:
-        handle: Any = next(each.handle for each in OPERATIONS if each.name == name)
-        return tasks.create_task(
-            handle(leadership, SimpleNamespace(token=CALLER, path=path, given=given, same_as=None))
-        )
-
-    async with asyncio.timeout(10), asyncio.TaskGroup() as tasks:
-        loops = [tasks.create_task(each.run(stage.core)) for each in (commits, decider)]
-        held = [call("events", EventFilter()), call("list_requests", RequestFilter())]
-        await asyncio.gather(call("status"), call("list_datasets"), call("get_request", id=older.id))
-        held.append(call("get_request", id=unsaid.id))
-        await asyncio.wait(held, timeout=0.1)
-        assert stage.core.undecided
-        assert not any(each.done() for each in held)
-        stage.wait(5)
-        decider.look_for_work()
-        await asyncio.gather(*held)
-        for loop in loops:
-            loop.cancel()
 
 
 @pytest.mark.cluster

@@ -1,8 +1,10 @@
 import pytest
 
+from duecast.model.orders import Pull
 from duecast.model.settings import Settings
-from duecast.mover.core.instructions import Scheduled
+from duecast.mover.core.instructions import HangUp, Scheduled
 from duecast.mover.core.state import MoverCore
+from duecast.mover.protocol import Ping, Pong
 from tests.mover.core.story import CHUNK_BYTES, DATA, Story, fetch, pull
 
 
@@ -43,3 +45,22 @@ def test_after_a_freeze_it_says_how_much_less_fits_in_the_slot() -> None:
     story.order(pull("x", fetch()))
     story.core.tick(6)
     assert story.take(Scheduled)[-1] == Scheduled("x", 0, 40 * CHUNK_BYTES)
+
+
+@pytest.mark.parametrize("answers", [False, True])
+@pytest.mark.parametrize("after", [(), (pull("x", fetch(), rate_bps=0),)], ids=["idle", "closed"])
+def test_a_link_that_should_be_empty_is_hung_up_if_pieces_may_be_trapped_in_it(
+    after: tuple[Pull, ...], answers: bool
+) -> None:
+    """Or the sender's kernel delivers them when the outage ends, over a link that has been declared dead by then."""
+    story = Story()
+    story.order(pull("x", fetch()))
+    story.offer("x")
+    assert story.asks("x")
+    story.order(pull("x", rate_bps=0))
+    story.order(*after)
+    story.wait(story.core.timing.tick_s, alive="")
+    if answers:
+        story.core.intake.ponged("x", Pong(story.sent("x", Ping)[-1].sent_s, story.now_s, 0.0), story.now_s)
+    story.wait(0.9, alive="")
+    assert story.take(HangUp) == ([] if answers else [HangUp("x")])

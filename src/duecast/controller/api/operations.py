@@ -26,6 +26,7 @@ Handler = Callable[[Leadership, Call], Awaitable[bytes]]
 Limit = Annotated[int, Meta(ge=1, le=1000)]
 
 _CONFIRM_STEP_S = 0.01
+_PUT_OFF_STEP_S = 0.1
 
 
 class RequestFilter(Struct, frozen=True, forbid_unknown_fields=True):
@@ -106,17 +107,19 @@ async def _get_request(leadership: Leadership, call: Call) -> bytes:
         unwarned = any(each.state in ("on_track", "at_risk") for each in view.destinations)
         return msgspec.json.encode(view), (view.promised or view.deadline).timestamp() if unwarned else math.inf
 
-    def look_again(core: Core, now_s: float) -> tuple[bytes, float]:
+    def look_again(core: Core, now_s: float) -> bytes | None:
         core.tick(now_s)
-        return look(core, now_s)
+        return None if core.last_call_is_put_off(call.path["id"]) else look(core, now_s)[0]
 
     async with _as_one_decision():
         answer, promised_s = await leadership.decider.ask(
             call.token.name, look, harmless=lambda core: core.can_show(call.path["id"])
         )
-        if promised_s - last_call_s <= leadership.clock.now_s():
-            answer, _ = await leadership.decider.ask(call.token.name, look_again)
-    return answer
+        if leadership.clock.now_s() < promised_s - last_call_s:
+            return answer
+        while not (later := await leadership.decider.ask(call.token.name, look_again)):
+            await asyncio.sleep(_PUT_OFF_STEP_S)
+        return later
 
 
 async def _declare(leadership: Leadership, call: Call) -> bytes:

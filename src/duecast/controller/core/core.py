@@ -177,8 +177,7 @@ class Core:
         if self.takes_newcomers(now_s):
             self.decide_inherited(now_s)
         self._requests.end_doubts(now_s)
-        self._requests.call_early(now_s, delay_s)
-        self._requests.last_call(now_s)
+        self._requests.make_last_calls(now_s, delay_s)
 
     def work(self, now_s: float) -> bool:
         """One small step of a replan. Returns False when there is nothing to do."""
@@ -204,6 +203,10 @@ class Core:
         """While `undecided`, events wait. A request is not shown ahead of its own."""
         return request_id not in self._unsaid.inherited and not self._outbox.has_untold(request_id)
 
+    def last_call_is_put_off(self, request_id: str) -> bool:
+        """It must not be shown meanwhile, since it would look safe."""
+        return request_id in self._requests.last_calls.put_off
+
     def decide_inherited(self, now_s: float) -> None:
         """For a caller that can wait no longer: decides on what is known by now."""
         if self.undecided:
@@ -213,7 +216,7 @@ class Core:
     @property
     def next_last_call_s(self) -> float:
         """For a caller that does not tick all the time."""
-        return min(self._requests.next_last_call_s, self._requests.doubt.next_end_s)
+        return min(self._requests.last_calls.next_s, self._requests.doubt.next_end_s)
 
     def drain(self, now_s: float) -> Output:
         for promise in self.planner.changed:

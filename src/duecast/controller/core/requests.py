@@ -1,10 +1,10 @@
 """The life of a request after its answer: complete, at risk, will miss, back on track, cancelled, forgotten."""
 
-import heapq
 from collections import Counter, defaultdict, deque
 from collections.abc import Iterator, Mapping
 
 from duecast.controller.core.doubt import Doubt
+from duecast.controller.core.last_calls import LastCalls
 from duecast.controller.core.obstacles import Obstacles, in_hindsight
 from duecast.controller.core.order_book import OrderBook
 from duecast.controller.core.records import Outbox, PlanRecord, RequestRecord, plan_from, plan_record, saved_in
@@ -22,8 +22,6 @@ from duecast.planner.repair import Outcome, is_hopeless
 
 MOST_ENDED = 100_000
 """Requests that are remembered after their end, however young."""
-MOST_EARLY = 0.8
-"""Of `last_call_s`. Even an early call comes after the last booking has ended, and its chunks have been reported."""
 LAPSED = Refusal("no_plan_found", "the leader failed before it could answer, and this no longer fits; ask again")
 
 
@@ -40,9 +38,8 @@ class Requests:
         """The active ones that are at risk or will miss."""
         self.owed_bytes: Counter[str] = Counter()
         """For each tenant, size times the destinations that have not landed."""
-        self.doubt = Doubt(planner)
+        self.doubt, self.last_calls = Doubt(planner), LastCalls(planner, sites)
         self._ended: deque[RequestRecord] = deque()
-        self._last_calls: list[tuple[float, str]] = []
 
     def restore(self, saved: Mapping[str, bytes]) -> None:
         plans = dict(saved_in(saved, "plan", PlanRecord))
@@ -112,7 +109,7 @@ class Requests:
             if record.completed_s or not self._is_lost(promise):
                 self._orders.hasten(promise)
                 self._unsaid.fresh[id_] = event
-                self._await_last_call(record)
+                self.last_calls.watch(record)
             else:
                 record.promised_s, record.refusal = None, LAPSED
                 self._outbox.retell(event, "refused", f"{record.summary}: {LAPSED.reason}")
@@ -130,15 +127,12 @@ class Requests:
 
     def _activate(self, record: RequestRecord) -> None:
         self.active[record.dataset.id].append(record)
-        self._await_last_call(record)
+        self.last_calls.watch(record)
         self.doubt.watch(record)
         self._note_trouble(record)
         self._orders.pin(record.dataset, self._planner.holdings[record.dataset.id])
         for site in record.waiting:
             self._owe(record, site, 1)
-
-    def _await_last_call(self, record: RequestRecord) -> None:
-        heapq.heappush(self._last_calls, (record.due_s - self._planner.settings.last_call_s, record.id))
 
     def _owe(self, record: RequestRecord, site: str, copies: int) -> None:
         """The request is owed one copy more at this site, or one less."""
@@ -266,34 +260,10 @@ class Requests:
             self._outbox.tell(now_s, "will_miss", cause, request=record.id, site=name, estimate_s=expected_s)
             self._save(record)
 
-    @property
-    def next_last_call_s(self) -> float:
-        while self._last_calls and self._last_calls[0][1] not in self._planner.promises:
-            heapq.heappop(self._last_calls)
-        return self._last_calls[0][0] if self._last_calls else float("inf")
-
-    def call_early(self, now_s: float, delay_s: float) -> None:
-        """A slow ledger would hold the last call back until after the promise. So sites that lack chunks get it now."""
-        until_s = now_s + min(delay_s, MOST_EARLY * self._planner.settings.last_call_s)
-        if self._sites.awaited or not delay_s or until_s < self.next_last_call_s:
-            return
+    def make_last_calls(self, now_s: float, delay_s: float) -> None:
         obstacles = Obstacles(self._planner, self._sites)
-        for id_ in sorted(id_ for at_s, id_ in self._last_calls if at_s <= until_s and id_ in self._planner.promises):
-            promise = self._planner.promises[id_]
-            for site in sorted(promise.destinations):
-                if self._planner.holdings[promise.dataset.id].get(site) != promise.dataset.whole:
-                    self._warn(self.by_id[id_], site, why_not_landed(self._planner, promise, site), obstacles, now_s)
-
-    def last_call(self, now_s: float) -> None:
-        """Whatever is not complete by now is reported, so a fault in the last seconds cannot make a silent miss."""
-        obstacles = Obstacles(self._planner, self._sites)
-        while self.next_last_call_s <= now_s:
-            record = self.by_id[self._last_calls[0][1]]
-            if self._sites.awaited and record.due_s < now_s:
-                return  # too late for a warning, and it may well have landed while no controller led
-            promise = self._planner.promises[heapq.heappop(self._last_calls)[1]]
-            for site in sorted(promise.destinations):
-                self._warn(record, site, why_not_landed(self._planner, promise, site), obstacles, now_s)
+        for promise, site in self.last_calls.take(now_s, delay_s):
+            self._warn(self.by_id[promise.id], site, why_not_landed(self._planner, promise, site), obstacles, now_s)
 
     def forget_old(self, now_s: float) -> None:
         keep_s = self._planner.settings.keep_s

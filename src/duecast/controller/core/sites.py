@@ -93,7 +93,7 @@ class Sites:
         """Whose holdings have changed since the last replan."""
         self.pinned: dict[str, tuple[int, int]] = {}
         """For each dataset with an active request, the (term, version) of the first orders that say to keep it."""
-        self._began_s = self._checked_s = now_s
+        self.began_s = self._checked_s = now_s
         self._arrived_s: float | None = None
         """When an awaited site reported, if any has since the last check."""
 
@@ -235,7 +235,7 @@ class Sites:
             return
         few, silence_s = 10 * len(self.awaited) <= len(self._states), self._planner.settings.silence_s
         for state in (self._states[site] for site in self.awaited):
-            latest_s = max(state.heard_s + silence_s, min(arrived_s + STRAGGLE_S, self._began_s + LONGEST_TAKEOVER_S))
+            latest_s = max(state.heard_s + silence_s, min(arrived_s + STRAGGLE_S, self.began_s + LONGEST_TAKEOVER_S))
             state.heard_s = (arrived_s + STRAGGLE_S if few else latest_s) - silence_s
 
     def mark_down(self, site: int, now_s: float) -> None:

@@ -51,6 +51,10 @@ class Inlet:
         """Chunks that this neighbour failed to deliver, and until when others get the first try."""
         self.told_bps: int | None = None
         self.pinged_s = -math.inf
+        self.cancelled = False
+        """An ask was taken back since the last ping. Its pieces may be on their way until the next is answered."""
+        self._flushing_s: float | None = None
+        """When that ping went."""
         self._quiet_pings_s: deque[float] = deque(maxlen=4)
         self.round_trip_s = 0.0
         self.lag_s = 0.0
@@ -124,6 +128,8 @@ class Inlet:
 
     def ping(self, now_s: float) -> Ping:
         self.pinged_s = now_s
+        if self.cancelled:
+            self.cancelled, self._flushing_s = False, now_s
         if not self.claims:
             self._quiet_pings_s.append(now_s)
             self.draining = False
@@ -134,6 +140,8 @@ class Inlet:
         round_trip_s = max(0.0, min(now_s - pong.ping_s, self._timing.stall_s))
         self._has_spares = bool(pong.movers)
         self.lag_s = min(pong.lag_s, self._timing.most_lag_s)
+        if self._flushing_s is not None and pong.ping_s >= self._flushing_s:
+            self._flushing_s = None
         if pong.ping_s in self._quiet_pings_s:
             self.round_trip_s = round_trip_s
             self.meter.rebase(pong.sent_s, now_s)
@@ -176,6 +184,21 @@ class Inlet:
     def distrust(self, now_s: float) -> None:
         self.meter.distrust(now_s)
         self._probe_trusted = not self._fillers
+
+    def wants_ping(self, now_s: float, *, in_crew: bool) -> bool:
+        if self.needed and now_s - self.pinged_s >= self.ping_s(in_crew=in_crew):
+            return True
+        return self.cancelled and self._should_be_empty
+
+    def is_clogged(self, now_s: float) -> bool:
+        """Pieces that an outage has trapped in the sender's kernel would cross later, closed link or not."""
+        if self._flushing_s is None or not self._should_be_empty:
+            return False
+        return now_s - max(self.heard_s, self._flushing_s) > self._timing.stall_s / 2
+
+    @property
+    def _should_be_empty(self) -> bool:
+        return not (self.needed and self.rate_bps)
 
     def silent_s(self, now_s: float) -> float:
         """Nothing is expected of a link that has no work."""

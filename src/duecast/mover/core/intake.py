@@ -174,14 +174,15 @@ class Intake:
             self._follow_rate(inlet, leader_s)
             if inlet.picker.round != current_round:
                 inlet.picker = Picker(inlet.pull.fetches, current_round)
-            if not inlet.connected or not inlet.needed:
+            if not inlet.connected:
                 continue
             self._expire(inlet, now_s)
-            if now_s - inlet.pinged_s >= inlet.ping_s(in_crew=self.dealt is not None):
+            if inlet.wants_ping(now_s, in_crew=self.dealt is not None):
                 self._send(inlet, inlet.ping(now_s))
             if probe := inlet.probe(slot):
                 self._send(inlet, probe)
-            if inlet.silent_s(now_s) > inlet.patience_s or inlet.look_into_slowness(now_s):
+            silent = inlet.silent_s(now_s) > inlet.patience_s or inlet.is_clogged(now_s)
+            if silent or (inlet.needed and inlet.look_into_slowness(now_s)):
                 self._out.append(HangUp(inlet.neighbour))
                 inlet.gap_s = max(inlet.gap_s, inlet.silent_s(now_s))
                 self.disconnected(inlet.neighbour)
@@ -270,6 +271,7 @@ class Intake:
             self._out.append(Send(inlet.neighbour, message))
 
     def _cancel(self, claim: Claim) -> None:
+        self.inlets[claim.neighbour].cancelled = True
         self._send(self.inlets[claim.neighbour], Cancel(claim.serial))
         self._release(claim)
 

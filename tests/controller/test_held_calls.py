@@ -1,0 +1,70 @@
+"""Which calls a new leader holds back while it waits for a site."""
+
+import asyncio
+from collections.abc import AsyncIterator, Callable, Mapping
+from contextlib import asynccontextmanager
+from types import SimpleNamespace
+from typing import Any
+
+from duecast.controller.api.operations import OPERATIONS, EventFilter, RequestFilter
+from duecast.controller.commits import Commits
+from duecast.controller.decider import Decider
+from duecast.controller.metrics import Metrics
+from duecast.model.api import Submission
+from tests.controller.core.stage import CALLER, Stage
+
+
+@asynccontextmanager
+async def serving(stage: Stage) -> AsyncIterator[Callable[..., asyncio.Task[bytes]]]:
+    """The real handlers, queue and commits around the stage's core. Gives a function that starts a call."""
+
+    async def commit(_: Mapping[str, bytes | None]) -> None:
+        pass
+
+    def call(name: str, given: object = None, **path: str) -> asyncio.Task[bytes]:
+        handle: Any = next(each.handle for each in OPERATIONS if each.name == name)
+        asked = SimpleNamespace(token=CALLER, path=path, given=given, same_as=None)
+        return tasks.create_task(handle(leadership, asked))
+
+    term: Any = SimpleNamespace(commit=commit, holds=lambda: True)
+    clock: Any = SimpleNamespace(now_s=lambda: stage.now_s)
+    commits = Commits(term, clock, Metrics(), lambda _: None)
+    decider = Decider(clock, commits, Metrics())
+    leadership = SimpleNamespace(decider=decider, commits=commits, clock=clock, cluster=stage, name="leader")
+    async with asyncio.timeout(10), asyncio.TaskGroup() as tasks:
+        loops = [tasks.create_task(each.run(stage.core)) for each in (commits, decider)]
+        yield call
+        for loop in loops:
+            loop.cancel()
+
+
+async def test_only_calls_that_could_show_an_inherited_yes_wait_for_its_decision() -> None:
+    stage = Stage("a-b a-c")
+    older, dataset = stage.promise("a", "b", 10, 4000), stage.publish("a", 10)
+    submission = Submission(dataset=dataset.id, destinations=("b",), within_s=120)
+    unsaid = stage.core.submit(submission, "key", CALLER, stage.now_s)
+    stage.save()
+    stage.silent = {"c"}
+    stage.fail_over()
+    async with serving(stage) as call:
+        held = [call("events", EventFilter()), call("list_requests", RequestFilter())]
+        await asyncio.gather(call("status"), call("list_datasets"), call("get_request", id=older.id))
+        held.append(call("get_request", id=unsaid.id))
+        await asyncio.wait(held, timeout=0.1)
+        assert stage.core.undecided
+        assert not any(each.done() for each in held)
+        stage.wait(5)
+        await asyncio.gather(call("status"), *held)
+
+
+async def test_a_request_whose_last_call_is_put_off_is_not_shown_as_safe() -> None:
+    stage = Stage("a-b a-c")
+    view = stage.promise("a", "b", 10, 120)
+    stage.now_s, stage.silent = stage.now_s + 119, {"b"}
+    stage.fail_over()
+    async with serving(stage) as call:
+        read = call("get_request", id=view.id)
+        await asyncio.wait([read], timeout=0.1)
+        assert not read.done()
+        stage.wait(3)
+        assert b"site b is down" in await read
