@@ -294,14 +294,14 @@ async def test_a_chunk_that_a_freeze_catches_on_its_way_to_the_disk_is_not_dated
 async def test_a_mover_that_is_asked_to_stop_keeps_the_chunk_that_it_is_writing(
     rig: Rig, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    dataset, syncing, sync = await rig.publish_noise("a", CHUNK_BYTES - 1000), threading.Event(), DiskCopy.sync
+    dataset, syncing, sync = await rig.publish_noise("a", CHUNK_BYTES - 1000), threading.Event(), DiskCopy.place
 
     def slow_sync(copy: DiskCopy, chunks: int) -> None:
         sync(copy, chunks)
         syncing.set()
         time.sleep(0.5)
 
-    monkeypatch.setattr(DiskCopy, "sync", slow_sync)
+    monkeypatch.setattr(DiskCopy, "place", slow_sync)
     await rig.order("b", dataset, "a")
     await until(syncing.is_set)
     await rig.stop("b")

@@ -86,12 +86,14 @@ class Inbox:
         verified = write_batch(loads, keeper.store, self._core.intake.pulse)
         if keeper.store.spools:
             return verified
-        commit_batch(verified, keeper.record, self._core.site)
+        self._commit_now(verified)
         return {}
 
+    def _commit_now(self, verified: dict[Copy, list[Arrival]]) -> None:
+        commit_batch(verified, self._keeper.record, self._core.site, self._core.intake.pulse)
+
     async def _commit(self, verified: dict[Copy, list[Arrival]], ended: list[Arrival]) -> None:
-        keeper = self._keeper
-        await on(keeper.threads.commit, partial(commit_batch, verified, keeper.record, self._core.site))
+        await on(self._keeper.threads.commit, partial(self._commit_now, verified))
         self._settle_all(ended)
 
     def _settle_all(self, ended: list[Arrival]) -> None:

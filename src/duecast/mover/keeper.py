@@ -184,7 +184,8 @@ class Keeper:
         def work() -> None:
             try:
                 self.store.remove(copy)
-                self.record.dropped(dataset, copy.stored.held)
+                # In a shared store, others may have added chunks since the last look.
+                self.record.dropped(dataset, copy.stored.dataset.whole if self.store.spools else copy.stored.held)
             except OSError as error:
                 log.warning("cannot remove %s: %s", copy.stored.dataset.folder, error)
 

@@ -1,4 +1,4 @@
-"""Takes chunks from the wire to the disk, in batches: write, verify, sync, record, confirm. Runs on threads."""
+"""Takes chunks from the wire to the disk, in batches: write, verify, place, record, confirm. Runs on threads."""
 
 import time
 from collections import defaultdict
@@ -7,6 +7,7 @@ from typing import NamedTuple
 
 from blake3 import blake3
 
+from duecast.model.chunks import Chunks
 from duecast.model.errors import Invalid
 from duecast.mover.core.pulse import Pulse
 from duecast.mover.core.stock import Claim
@@ -58,9 +59,17 @@ def write_batch(loads: list[Load], store: Store, pulse: Pulse) -> dict[Copy, lis
     return verified
 
 
-def commit_batch(verified: dict[Copy, list[Arrival]], record: Record, site: str) -> None:
-    for copy, arrivals in verified.items():
-        _commit(copy, arrivals, record, site)
+def commit_batch(verified: dict[Copy, list[Arrival]], record: Record, site: str, pulse: Pulse) -> None:
+    """All are placed before the first is confirmed, which takes longer: only what is placed outlasts the mover."""
+    recorded = {copy: _place(copy, arrivals, record, site, pulse) for copy, arrivals in verified.items()}
+    for copy, chunks in recorded.items():
+        try:
+            copy.confirm(chunks)
+        except OSError as error:
+            if not isinstance(error, Overtaken):  # or else it is for whoever overtook to say what is gone
+                record.dropped(copy.stored.dataset.id, chunks)
+            for arrival in verified[copy]:
+                arrival.error = arrival.error or error
 
 
 def _take_manifest(arrival: Arrival, pieces: list[memoryview], last: bool, store: Store) -> None:
@@ -84,21 +93,25 @@ def _take_chunk(arrival: Arrival, copy: Copy, pieces: list[memoryview], last: bo
     return last and not arrival.corrupt
 
 
-def _commit(copy: Copy, arrivals: list[Arrival], record: Record, site: str) -> None:
-    dataset, recorded = copy.stored.dataset.id, 0
+def _place(copy: Copy, arrivals: list[Arrival], record: Record, site: str, pulse: Pulse) -> Chunks:
+    """Returns the chunks to confirm. They are recorded first: one that a crash leaves held must have its line."""
     try:
-        copy.sync(sum({1 << arrival.claim.chunk for arrival in arrivals}))
-        # Recorded before they are confirmed: a chunk that a crash leaves held must have its line.
-        for arrival in arrivals:
-            claim = arrival.claim
-            ago_s = time.monotonic() - claim.asked_s  # first, or a pause here would date the ask before it was made
-            start = time.time() - ago_s
-            link = {"t": arrival.verified_s, "start": start, "dataset": dataset, "from": claim.neighbour, "to": site}
-            sizes = {"chunk": claim.chunk, "bytes": claim.size_bytes, "resumed_bytes": claim.resumed_bytes}
-            record.write("transfer", link | sizes)
-            recorded |= 1 << claim.chunk
-        copy.confirm(recorded)
+        copy.place(sum({1 << arrival.claim.chunk for arrival in arrivals}))
     except OSError as error:
-        record.dropped(dataset, recorded)
         for arrival in arrivals:
             arrival.error = error
+        return 0
+    placed_s = time.monotonic()
+    for arrival in arrivals:
+        if pulse.lapsed_since(arrival.claim.asked_s, placed_s):
+            arrival.error = Overtaken("the mover's grant had run out, so the chunk may be another's by now")
+        record.write("abandoned" if arrival.error else "transfer", _describe(arrival, site))
+    return sum({1 << arrival.claim.chunk for arrival in arrivals if not arrival.error})
+
+
+def _describe(arrival: Arrival, site: str) -> dict[str, object]:
+    claim = arrival.claim
+    ago_s = time.monotonic() - claim.asked_s  # first, or a pause here would date the ask before it was made
+    times = {"t": arrival.verified_s, "start": time.time() - ago_s}
+    link = {"dataset": claim.stock.dataset.id, "from": claim.neighbour, "to": site}
+    return {**times, **link, "chunk": claim.chunk, "bytes": claim.size_bytes, "resumed_bytes": claim.resumed_bytes}

@@ -10,7 +10,8 @@ from pathlib import Path
 import pytest
 from aiohttp import ClientSession, WSServerHandshakeError
 
-from duecast.mover.core.crew.messages import Hash
+from duecast.model.chunks import from_runs
+from duecast.mover.core.crew.messages import Hash, ToLead
 from duecast.mover.core.inlet import Inlet
 from duecast.mover.core.timing import Timing
 from duecast.mover.crew.follower import Follower
@@ -18,7 +19,8 @@ from duecast.mover.crew.stores import FollowerStore
 from duecast.mover.dialer import Dialer
 from duecast.mover.link import Link
 from duecast.mover.store.disk import open_store
-from duecast.mover.store.shared import SharedCopy
+from duecast.mover.store.lead_copy import LeadCopy
+from duecast.mover.store.shared import FollowerCopy, SharedCopy
 from duecast.net import tls
 from tests.mover.rig import CHUNK_BYTES, Rig, free_port, until
 from tests.mover.trees import awkward_tree, describe, flip_bit
@@ -171,6 +173,50 @@ async def test_a_neighbours_mover_that_hangs_holds_up_no_call_and_is_called_last
     assert (mover, dialer.choices["a"].in_order(rank, time.monotonic())) == ("a", ["a", "a.2"])
 
 
+@pytest.mark.parametrize(("step", "event"), [("confirm", "salvaged"), ("place", "abandoned")])
+async def test_a_chunk_that_a_follower_freezes_on_is_salvaged_if_it_was_placed_and_otherwise_left_to_the_others(
+    rig: Rig, monkeypatch: pytest.MonkeyPatch, step: str, event: str
+) -> None:
+    def freeze(copy: FollowerCopy, chunks: int) -> None:
+        frozen.set()
+        woken.wait(20)
+        go_on(copy, chunks)
+
+    async def send(follower: Follower, message: ToLead) -> None:
+        if not frozen.is_set() or woken.is_set():
+            await really_send(follower, message)
+
+    frozen, woken, go_on, really_send = (
+        threading.Event(),
+        threading.Event(),
+        getattr(FollowerCopy, step),
+        Follower._send,
+    )
+    dataset = await rig.publish_noise("b", 1_000_000)
+    monkeypatch.setattr(FollowerCopy, step, freeze)
+    monkeypatch.setattr(Follower, "_send", send)
+    await rig.order("a", dataset, "b", land=False, rate_bps=10**7)
+    await until(lambda: rig.held("a", dataset) == dataset.whole)
+    woken.set()
+    await rig.stop("a.2")
+    assert rig.recorded("a", event)
+    assert sorted(line["chunk"] for line in rig.recorded("a", "transfer")) == list(range(dataset.chunks))
+
+
+async def test_the_record_of_a_removal_has_the_chunks_that_the_lead_had_not_yet_heard_of(
+    rig: Rig, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    dataset = await rig.publish_noise("b", 3_000_000)
+    await rig.order("a", dataset, "b", land=False, rate_bps=10**7)
+    await until(lambda: len(rig.recorded("a", "transfer")) > 5)
+    monkeypatch.setattr(LeadCopy, "look", lambda _: None)
+    await asyncio.sleep(0.3)
+    await rig.order("a")
+    await until(lambda: rig.recorded("a", "dropped"))
+    dropped = from_runs(rig.recorded("a", "dropped")[0]["chunks"])
+    assert all(dropped >> line["chunk"] & 1 for line in rig.recorded("a", "transfer"))
+
+
 async def _no_answer(*_: object) -> None:
     raise TimeoutError
 
@@ -218,8 +264,8 @@ async def test_a_mover_goes_on_receiving_while_the_store_takes_the_last_chunk(
         free.wait(30)
         sync(copy, chunks)
 
-    rig, free, sync = idle_rig, threading.Event(), SharedCopy.sync
-    monkeypatch.setattr(SharedCopy, "sync", slow_sync)
+    rig, free, sync = idle_rig, threading.Event(), SharedCopy.place
+    monkeypatch.setattr(SharedCopy, "place", slow_sync)
     monkeypatch.setattr("duecast.mover.inbox.MAX_WAITING_BYTES", 0)  # as nothing, beside a chunk of production's
     await rig.start("b", "c")
     dataset = await rig.publish_noise("c", 4 * CHUNK_BYTES)

@@ -11,11 +11,11 @@ from duecast.model.errors import Conflict
 from duecast.mover.crew.seat import Seat
 from duecast.mover.crew.stores import FollowerStore, LeadStore
 from duecast.mover.store.disk import locked, open_store
-from duecast.mover.store.interface import Copy, Overtaken
-from duecast.mover.store.shared import SharedCopy
+from duecast.mover.store.interface import Copy
+from duecast.mover.store.lead_copy import LeadCopy
 from duecast.mover.store.spool import MEMORY_BYTES, Spooled
 from tests.mover.store.media import CHUNK_BYTES, fill
-from tests.mover.trees import awkward_tree, describe
+from tests.mover.trees import awkward_tree, describe, flip_bit
 
 LEASE_S = 0.05
 
@@ -28,7 +28,7 @@ class Site:
         self.folder = ending.enter_context(locked(folder / "shared", shared=True))
         Seat(self.folder, "", LEASE_S).found()
 
-    def lead(self) -> tuple[Seat, LeadStore, SharedCopy]:
+    def lead(self) -> tuple[Seat, LeadStore, LeadCopy]:
         seat = Seat(self.folder, "host:1", LEASE_S)
         seat.look()
         time.sleep(2 * LEASE_S)
@@ -75,13 +75,25 @@ def test_what_a_follower_has_confirmed_outlives_it_and_the_lead(site: Site) -> N
     site.lead()
     follower = site.follower()
     site.receive(follower, 3)
-    follower.sync(1 << 3)
+    follower.place(1 << 3)
     follower.confirm(1 << 3)
     *_, copy = site.lead()
     assert copy.stored.held == 1 << 3
     assert list(copy.read(3)) == list(site.original.read(3))
     copy.discard(1 << 3)
     assert site.follower().stored.held == site.lead()[2].stored.held == 0
+
+
+def test_what_a_follower_placed_and_never_synced_is_salvaged_if_its_bytes_are_right(site: Site) -> None:
+    site.lead()
+    follower = site.follower()
+    for chunk in 0, 1:
+        site.receive(follower, chunk)
+    follower.place(0b11)
+    *_, copy = site.lead()
+    flip_bit(copy.folder / "segment-0", 0)
+    assert (copy.hinted, copy.salvage(0b111), copy.stored.held) == (0b11, 0b10, 0b10)
+    follower.confirm(0)
 
 
 @pytest.mark.parametrize("deed", ["land", "remove", "discard", "save orders"])
@@ -107,7 +119,7 @@ def test_bytes_that_are_not_yet_verified_never_reach_the_store(site: Site) -> No
     late = site.follower()
     fill(copy, site.original)
     late.write(0, 0, b"garbage")
-    late.sync(1)
+    late.place(1)
     late.confirm(1)
     assert copy.land(0.0)
     assert describe(Path(copy.location)) == describe(site.tree)
@@ -126,7 +138,7 @@ def test_a_write_that_a_freeze_delays_until_after_the_landing_leaves_no_trace(
 
     site.receive(late, 0)
     monkeypatch.setattr(Spooled, "copy_out", freeze_with_the_file_open)
-    late.sync(1)
+    late.place(1)
     late.confirm(1)
     assert describe(Path(copy.location)) == describe(site.tree)
     copy.discard(1)  # its mark would now claim a chunk in parts that are gone
@@ -138,12 +150,11 @@ def test_a_mark_that_comes_after_a_removal_claims_nothing_of_a_new_copy(site: Si
     _, store, old = site.lead()
     late = site.follower()
     site.receive(late, 0)
-    late.sync(1)
+    late.place(1)
     store.remove(old)
     store.sweep()
     copy = store.create(site.original.manifest)
-    with pytest.raises(Overtaken):
-        late.confirm(1)
+    late.confirm(1)
     copy.look()
     assert copy.stored.held == 0
 

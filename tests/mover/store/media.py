@@ -89,7 +89,7 @@ def fill(copy: Copy, source: Copy) -> Copy:
     for chunk in reversed(range(copy.stored.dataset.chunks)):
         if not copy.stored.held >> chunk & 1:
             copy.write(chunk, 0, b"".join(source.read(chunk)))
-    copy.sync(copy.stored.dataset.whole)
+    copy.place(copy.stored.dataset.whole)
     copy.confirm(copy.stored.dataset.whole)
     return copy
 

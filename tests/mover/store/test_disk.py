@@ -13,7 +13,7 @@ from duecast.mover.listing import overhead_bytes
 from duecast.mover.store import index, parts, survey
 from duecast.mover.store.disk import DiskStore, open_store
 from duecast.mover.store.files import delete_tree
-from duecast.mover.store.interface import BLOCK_BYTES, Copy, Damaged
+from duecast.mover.store.interface import BLOCK_BYTES, Copy, Damaged, Overtaken
 from duecast.mover.store.tree import FolderTree
 from tests.mover.store.media import CHUNK_BYTES, fill, lacking
 from tests.mover.trees import awkward_tree, describe, flip_bit
@@ -158,6 +158,18 @@ def test_a_repair_never_touches_an_original(copy: Copy, original: Copy, root: Pa
     assert lacking(original) == 1
     fill(original, copy).land(1.0)
     assert (describe(root / "tree"), describe(Path(original.location))) == (changed, good)
+
+
+def test_a_removal_in_the_middle_of_a_check_is_not_taken_for_damage(
+    original: Copy, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    with open_store(tmp_path / "target", []) as target:
+        copy = fill(target.create(original.manifest), original)
+        assert copy.land(1.0)
+        monkeypatch.setattr(FolderTree, "has_its_shape", lambda _: target.remove(copy))
+        with pytest.raises(Overtaken):
+            copy.verify(copy.stored.dataset.whole)
+        assert copy.stored.held == copy.stored.dataset.whole  # which the record then gives as dropped
 
 
 def test_a_crash_at_any_sync_leaves_a_whole_replica_or_none_and_loses_no_chunk(

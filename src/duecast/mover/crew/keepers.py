@@ -2,14 +2,16 @@
 
 from collections.abc import Awaitable
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 from typing import TypeVar
 
-from duecast.model.chunks import Chunks
+from duecast.model.chunks import Chunks, runs
 from duecast.model.dataset import Dataset
 from duecast.model.errors import Conflict, DuecastError, Unavailable
 from duecast.mover.keeper import Keeper, on
 from duecast.mover.store.interface import Copy
+from duecast.mover.store.lead_copy import LeadCopy
 from duecast.mover.store.shared import SharedCopy
 
 _T = TypeVar("_T")
@@ -25,6 +27,17 @@ class LeadKeeper(Keeper):
 
     async def verify(self, dataset: str) -> tuple[int, str]:
         return await self._as_lead(super().verify(dataset))
+
+    async def collect(self, dataset: str, returned: Chunks) -> None:
+        """Takes in what the others have written. Nobody is fetching the `returned` any more."""
+        if not isinstance(copy := self.copies.get(dataset), LeadCopy):
+            return
+        try:
+            if salvaged := await on(self.threads.crew, partial(copy.salvage, returned)):
+                self.record.write("salvaged", {"dataset": dataset, "chunks": list(runs(salvaged))})
+        except OSError as error:
+            self.failed("collect the chunks of", copy, error)
+        self.refresh(copy)
 
     async def _as_lead(self, work: Awaitable[_T]) -> _T:
         try:

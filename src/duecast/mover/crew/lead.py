@@ -23,10 +23,9 @@ from duecast.mover.crew.keepers import LeadKeeper
 from duecast.mover.crew.seat import Seat
 from duecast.mover.crew.stores import LeadStore
 from duecast.mover.dialer import MAX_ORDERS_BYTES, Dialer, cut
-from duecast.mover.keeper import on
 from duecast.mover.mover import Mover
 from duecast.mover.sender import caller_of
-from duecast.mover.store.shared import SharedCopy
+from duecast.mover.store.lead_copy import LeadCopy
 from duecast.net import tls
 from duecast.net.tasks import first_to_end
 
@@ -54,6 +53,7 @@ class _Line:
 
 
 class Lead(Mover):
+    _keeper: LeadKeeper
     recovery_s = 0.0  # the site would be given up for down; what is not yet hashed again is checked as it is served
     saving_gap = 0.0  # a successor's first report must own the orders under which any chunk has been fetched
 
@@ -82,6 +82,9 @@ class Lead(Mover):
 
     def _start_site_jobs(self) -> None:
         super()._start_site_jobs()
+        for dataset, copy in self._keeper.copies.items():
+            if isinstance(copy, LeadCopy):
+                self._crew.dealer.set_aside(dataset, copy.hinted & ~copy.stored.held)
         self._keeper.spawn(self._grant())
         self._keeper.spawn(self._collect())
 
@@ -117,13 +120,8 @@ class Lead(Mover):
             self._collect_soon.clear()
             returned, dealer.returned = dealer.returned, {}
             datasets, self._to_collect = self._to_collect | returned.keys(), set()
-            for copy in [keeper.copies.get(dataset) for dataset in datasets]:
-                if isinstance(copy, SharedCopy):
-                    try:
-                        await on(keeper.threads.crew, copy.look)
-                    except OSError as error:
-                        keeper.failed("collect the chunks of", copy, error)
-                    keeper.refresh(copy)
+            for dataset in datasets:
+                await keeper.collect(dataset, returned.get(dataset, 0))
             for dataset, chunks in returned.items():
                 dealer.collected(dataset, chunks)
             self._stirred.set()

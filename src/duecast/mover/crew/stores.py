@@ -16,7 +16,8 @@ from duecast.mover.core.crew.messages import Hash
 from duecast.mover.manifest import Manifest, decode_manifest
 from duecast.mover.store.disk import DiskStore
 from duecast.mover.store.interface import Copy
-from duecast.mover.store.shared import FollowerCopy, LeadCopy, SharedCopy
+from duecast.mover.store.lead_copy import LeadCopy
+from duecast.mover.store.shared import FollowerCopy, SharedCopy
 from duecast.mover.store.spool import Spool
 from duecast.mover.store.tree import FolderTree, Tree
 
@@ -53,9 +54,9 @@ class LeadStore(SharedStore):
 
     _kind = LeadCopy
 
-    def create(self, manifest: Manifest) -> SharedCopy:
+    def create(self, manifest: Manifest) -> LeadCopy:
         copy = super().create(manifest)
-        assert isinstance(copy, SharedCopy)
+        assert isinstance(copy, LeadCopy)
         copy.look()
         return copy
 

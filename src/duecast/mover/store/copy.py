@@ -98,18 +98,20 @@ class DiskCopy:
                 raise Overtaken("the chunk is held already")
             self._parts.write(chunk * self.dataset.chunk_bytes + offset, data)
 
-    def sync(self, chunks: Chunks) -> None:
+    def place(self, chunks: Chunks) -> None:
         with self._lock:
             self._parts.sync()
 
     def confirm(self, chunks: Chunks) -> None:
-        with self._lock:
-            self._save(self._held[0] | chunks & ~self.stored.held, self._held[1])
+        if chunks:
+            with self._lock:
+                self._save(self._held[0] | chunks & ~self.stored.held, self._held[1])
 
     def discard(self, chunks: Chunks) -> None:
         if not chunks:
             return
         with self._lock:
+            self.check_in_use()
             self._held = self._held[0] & ~chunks, self._held[1] & ~chunks  # even if the disk refuses to note it
             self._save(*self._held)
 
@@ -136,6 +138,7 @@ class DiskCopy:
             damaged |= 1 << self.dataset.chunks - 1  # it stands for the shape, as it holds the listing's end
         gone = self.has_replica and not tree.exists()
         with self._lock:
+            self.check_in_use()  # or a removal would pass for damage
             good = 0 if self._landing.is_set() else chunks & ~damaged
             self._fingerprint = fingerprint if good == self.dataset.whole else None
             self._held = self._held[0], self._held[1] & ~damaged

@@ -51,11 +51,11 @@ class Copy(Protocol):
     def write(self, chunk: int, offset: int, data: bytes | memoryview) -> None:
         """In order, and the last bytes of a chunk only once all of it has matched its hash. It may keep `data`."""
 
-    def sync(self, chunks: Chunks) -> None:
-        """Makes what was written of these chunks durable, and perhaps more."""
+    def place(self, chunks: Chunks) -> None:
+        """Puts these verified chunks where they outlast this mover. Call `confirm` next, if only with none."""
 
     def confirm(self, chunks: Chunks) -> None:
-        """These chunks are verified and synced: hold them from now on, also after a power loss."""
+        """Holds these placed chunks from now on, also after a power loss."""
 
     def discard(self, chunks: Chunks) -> None: ...
 
@@ -74,7 +74,7 @@ class Copy(Protocol):
 
 class Store(Protocol):
     spools: bool
-    """Its copies do all their real writing in `sync`, and may be given further chunks meanwhile, by another thread."""
+    """Its copies do all their real writing in `place`, and may be given further chunks meanwhile, by another thread."""
 
     def recover(self) -> tuple[list[Copy], list[str]]:
         """What survived the last run, not yet verified, and a sentence for each thing that did not."""

@@ -1,6 +1,7 @@
-"""One dataset in a store that several movers share. Its folder has one thing more than in `copy`:
+"""One dataset in a store that several movers share. Its folder has two things more than in `copy`:
 
-    arrived/<chunk>    an empty file, made by whichever mover has put that chunk in the parts and synced it
+    arrived/<chunk>.<who>   a hint: some mover has put that chunk in the parts. If it goes, the lead salvages the chunk.
+    arrived/<chunk>         a mark: the same empty file, once the chunk has been synced
 
 A chunk is held if `held` or `arrived` says so. Only the lead writes `held`, and it folds the marks into it.
 
@@ -10,32 +11,25 @@ waits in the mover's own spool until it is verified. What reaches the parts is r
 
 import itertools
 import os
-from collections.abc import Callable, Iterator
+import uuid
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import AbstractContextManager, ExitStack, contextmanager, suppress
 from pathlib import Path
 from typing import TYPE_CHECKING
 
-from duecast.model.chunks import Chunks, runs
+from duecast.model.chunks import Chunks, members
 from duecast.model.errors import Invalid
 from duecast.mover.listing import Kind
 from duecast.mover.manifest import Manifest, slices
-from duecast.mover.store.checking import damaged_among
 from duecast.mover.store.copy import DiskCopy
 from duecast.mover.store.disk import ARRIVED
-from duecast.mover.store.files import FOLDER, opened, replace_file, sync_path
+from duecast.mover.store.files import FOLDER, opened, sync_path
 from duecast.mover.store.interface import Damaged, Overtaken
 from duecast.mover.store.spool import Spool, Spooled
 from duecast.mover.store.tree import walk_listing
 
 if TYPE_CHECKING:
     from duecast.mover.store.buckets.shelf import Buckets
-
-FOLD_AT = 64
-"""So many marks are left to gather, since each folding costs two syncs."""
-
-
-def _each(chunks: Chunks) -> list[int]:
-    return [chunk for first, end in runs(chunks) for chunk in range(first, end)]
 
 
 @contextmanager
@@ -59,7 +53,9 @@ class SharedCopy(DiskCopy):
     ) -> None:
         super().__init__(store, manifest, scratch, buckets)
         self._spool, self._arrived = spool, self.folder / ARRIVED
-        self._placed: tuple[int, Chunks] | None = None  # the open folder of marks, and the chunks to mark in it
+        self._suffix = f".{uuid.uuid4().hex}"
+        self._placed: Chunks = 0
+        self._unsynced: dict[int, int] = {}  # the open file of each part that they are in
 
     def needs(self, chunk: int) -> bool:
         return not self._retired and not self.stored.held >> chunk & 1
@@ -73,46 +69,60 @@ class SharedCopy(DiskCopy):
             raise Overtaken("the chunk is held already")
         self._spool.write((self, chunk), self.dataset.bytes_in(1 << chunk), offset, data)
 
-    def sync(self, chunks: Chunks) -> None:
-        """The folder of marks is opened first, and is replaced when the parts are deleted. No mark outlives them."""
+    def place(self, chunks: Chunks) -> None:
+        """The folder of marks is opened first, and is replaced when the parts are deleted. No hint outlives them."""
         with ExitStack() as taken, _unless_gone():
-            whole = {chunk: taken.enter_context(self._spool.take((self, chunk))) for chunk in _each(chunks)}
+            whole = {chunk: taken.enter_context(self._spool.take((self, chunk))) for chunk in members(chunks)}
             self.check_in_use()
             with opened(self._arrived, FOLDER) as marks:
-                placed = {chunk: spooled for chunk, spooled in whole.items() if spooled and self.needs(chunk)}
-                for chunk, spooled in placed.items():
-                    self._place(chunk, spooled)
-                sync_path(self.folder)
-                self._placed = os.dup(marks), sum(1 << chunk for chunk in placed)
+                for chunk, spooled in whole.items():
+                    if spooled and self.needs(chunk):
+                        self._copy_out(chunk, spooled)
+                        os.close(os.open(f"{chunk}{self._suffix}", os.O_WRONLY | os.O_CREAT, 0o600, dir_fd=marks))
+                        self._placed |= 1 << chunk
 
     def confirm(self, chunks: Chunks) -> None:
-        assert self._placed
-        (marks, placed), self._placed = self._placed, None
+        (placed, self._placed), (files, self._unsynced) = (self._placed, 0), (self._unsynced, {})
         try:
-            with _unless_gone():
-                for chunk in _each(chunks & placed):
-                    os.close(os.open(str(chunk), os.O_WRONLY | os.O_CREAT, 0o600, dir_fd=marks))
-                os.fsync(marks)
-                self.look()
+            if chunks & placed:
+                for file in files.values():
+                    os.fdatasync(file)
+                with _unless_gone():
+                    self._mark([f"{chunk}{self._suffix}" for chunk in members(chunks & placed)])
         finally:
-            os.close(marks)
+            for file in files.values():
+                os.close(file)
 
-    def _marks(self) -> Chunks:
-        names = (path.name for path in self._arrived.iterdir())
-        return sum({1 << int(name) for name in names if name.isdecimal() and int(name) < self.dataset.chunks})
+    def _mark(self, hints: list[str]) -> None:
+        """Their parts must have been synced. A hint that is gone was salvaged, or its parts were deleted."""
+        sync_path(self.folder)
+        for hint in hints:
+            with suppress(FileNotFoundError):
+                (self._arrived / hint).rename(self._arrived / hint.partition(".")[0])
+        sync_path(self._arrived)
+        self.look()
 
-    def _place(self, chunk: int, spooled: Spooled) -> None:
+    def _read_marks(self) -> tuple[Chunks, dict[str, int]]:
+        """Also the chunk of each hint."""
+        names = ((path.name, path.name.partition(".")[0]) for path in self._arrived.iterdir())
+        found = {name: int(chunk) for name, chunk in names if chunk.isdecimal() and int(chunk) < self.dataset.chunks}
+        hints = {name: chunk for name, chunk in found.items() if "." in name}
+        return sum({1 << chunk for name, chunk in found.items() if name not in hints}), hints
+
+    def _ranges(self, chunk: int) -> Iterable[tuple[int, int, int]]:
+        return slices(self._parts.starts, chunk * self.dataset.chunk_bytes, self.dataset.bytes_in(1 << chunk))
+
+    def _copy_out(self, chunk: int, spooled: Spooled) -> None:
         done_bytes = 0
-        ranges = slices(self._parts.starts, chunk * self.dataset.chunk_bytes, self.dataset.bytes_in(1 << chunk))
-        for part, start, size_bytes in ranges:
+        for part, start, size_bytes in self._ranges(chunk):
             path = self._parts.path(part)
-            if not os.access(path, os.W_OK) and path.exists():
-                path.chmod(0o600)  # a landing that was cut short has made it read-only
-            with opened(path, os.O_WRONLY | os.O_CREAT | os.O_NOFOLLOW) as file:
-                spooled.copy_out(done_bytes, size_bytes, file, start)
-                if part < len(self.manifest.segments) and _has_landed(file, path):
-                    self._restore(file, part)
-                os.fdatasync(file)
+            if part not in self._unsynced:
+                if not os.access(path, os.W_OK) and path.exists():
+                    path.chmod(0o600)  # a landing that was cut short has made it read-only
+                self._unsynced[part] = os.open(path, os.O_WRONLY | os.O_CREAT | os.O_NOFOLLOW, 0o600)
+            spooled.copy_out(done_bytes, size_bytes, file := self._unsynced[part], start)
+            if part < len(self.manifest.segments) and _has_landed(file, path):
+                self._restore(file, part)
             done_bytes += size_bytes
 
     def _restore(self, file: int, segment: int) -> None:
@@ -133,48 +143,6 @@ def _has_landed(file: int, path: Path) -> bool:
         return True
 
 
-class LeadCopy(SharedCopy):
-    _unfolded: Chunks = 0
-
-    def load(self) -> None:
-        super().load()
-        self.look()
-
-    def look(self) -> None:
-        with self._lock:
-            self.check_in_use()
-            self._arrived.mkdir(exist_ok=True)
-            marks = self._marks()
-            if new := marks & ~self._unfolded:
-                sync_path(self._arrived)
-                self._held, self._unfolded = (self._held[0] | new & ~self._held[1], self._held[1]), marks
-            if marks.bit_count() >= FOLD_AT:
-                self._save(*self._held)
-
-    def _gather(self) -> Chunks:
-        """Checks before it copies, as well as after."""
-        wanted, tree = self._held[1] & ~self._held[0], self._home.tree
-        return (tree and damaged_among(wanted, self, tree.read, block_bytes=tree.block_bytes)) or super()._gather()
-
-    def _delete_parts(self) -> None:
-        if any(path.exists() for path in self._parts.paths()[:-1]):
-            with suppress(FileNotFoundError), self._scratch() as scrap:
-                self._arrived.rename(scrap)
-            sync_path(self.folder)
-            super()._delete_parts()
-            self._arrived.mkdir()
-
-    def _sync_held(self) -> None:
-        """It was synced before it got its name. A sync for each dataset would delay a change of lead."""
-
-    def _write_held(self, data: bytes) -> None:
-        """Not in place, where an earlier lead may still have it open."""
-        replace_file(self.folder / "held", data)
-        for chunk in _each(self._unfolded):
-            (self._arrived / str(chunk)).unlink(missing_ok=True)
-        self._unfolded = 0
-
-
 class FollowerCopy(SharedCopy):
     """Only for reading and writing chunks."""
 
@@ -183,7 +151,7 @@ class FollowerCopy(SharedCopy):
         with self._lock:
             marks = 0
             with suppress(FileNotFoundError):
-                marks = self._marks()
+                marks, _ = self._read_marks()
             in_parts, in_tree = self._read_held()
             self._home.follow()
             in_tree = in_tree if self._home.tree else 0

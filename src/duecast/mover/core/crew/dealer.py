@@ -99,6 +99,12 @@ class Dealer:
             link.last_done.pop(member, None)
             link.lately.pop(member, None)
 
+    def set_aside(self, dataset: str, chunks: Chunks) -> None:
+        """As if returned: the last lead's movers may have been writing them."""
+        if chunks:
+            self._taken[dataset] = self._taken.get(dataset, 0) | chunks
+            self.returned[dataset] = self.returned.get(dataset, 0) | chunks
+
     def collected(self, dataset: str, chunks: Chunks) -> None:
         self._free(dataset, chunks)
         self.wake(dataset, chunks)

@@ -34,6 +34,7 @@ class MemberCore(MoverCore):
             for dataset, chunks in (self.intake.dealt or {}).items()
             if dataset in self.stocks
         )
+        self.intake.pulse.granted(grant.until_s, now_s)
         self.intake.deal(dealt if now_s < grant.until_s else {})
         return withdrawn or any(grant.shares.get(link, 0) < share for link, share in before.shares.items())
 

@@ -1,0 +1,67 @@
+"""One dataset in a shared store, as the crew's lead has it. See `shared`."""
+
+from contextlib import suppress
+
+from duecast.model.chunks import Chunks, members
+from duecast.mover.store.checking import damaged_among
+from duecast.mover.store.files import replace_file, sync_path
+from duecast.mover.store.shared import SharedCopy
+
+FOLD_AT = 64
+"""So many marks are left to gather, since each folding costs two syncs."""
+
+
+class LeadCopy(SharedCopy):
+    _unfolded: Chunks = 0
+    hinted: Chunks = 0
+    """As of the last look."""
+
+    def load(self) -> None:
+        super().load()
+        self.look()
+
+    def look(self) -> None:
+        with self._lock:
+            self.check_in_use()
+            self._arrived.mkdir(exist_ok=True)
+            marks, hints = self._read_marks()
+            self.hinted = sum({1 << chunk for chunk in hints.values()})
+            if new := marks & ~self._unfolded:
+                sync_path(self._arrived)
+                self._held, self._unfolded = (self._held[0] | new & ~self._held[1], self._held[1]), marks
+            if marks.bit_count() >= FOLD_AT:
+                self._save(*self._held)
+
+    def salvage(self, chunks: Chunks) -> Chunks:
+        """Holds those that a mover placed, and did not live to sync. Its machine may have lost some bytes."""
+        self.look()
+        if not (wanted := chunks & self.hinted & ~self.stored.held):
+            return 0
+        good = wanted & ~damaged_among(wanted, self, self._parts.read)
+        for part in {part for chunk in members(good) for part, _, _ in self._ranges(chunk)}:
+            sync_path(self._parts.path(part))
+        self._mark([hint for hint, chunk in self._read_marks()[1].items() if good >> chunk & 1])
+        return good
+
+    def _gather(self) -> Chunks:
+        """Checks before it copies, as well as after."""
+        wanted, tree = self._held[1] & ~self._held[0], self._home.tree
+        return (tree and damaged_among(wanted, self, tree.read, block_bytes=tree.block_bytes)) or super()._gather()
+
+    def _delete_parts(self) -> None:
+        if any(path.exists() for path in self._parts.paths()[:-1]):
+            with suppress(FileNotFoundError), self._scratch() as scrap:
+                self._arrived.rename(scrap)
+            sync_path(self.folder)
+            super()._delete_parts()
+            self._arrived.mkdir()
+
+    def _sync_held(self) -> None:
+        """It was synced before it got its name. A sync for each dataset would delay a change of lead."""
+
+    def _write_held(self, data: bytes) -> None:
+        """Not in place, where an earlier lead may still have it open."""
+        replace_file(self.folder / "held", data)
+        for chunk in members(self._unfolded):
+            (self._arrived / str(chunk)).unlink(missing_ok=True)
+        self._unfolded = 0
