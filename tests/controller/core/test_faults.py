@@ -310,6 +310,21 @@ def test_a_silence_that_lasts_is_reported_after_two_slots_or_a_slot_before_it_is
     ]
 
 
+@pytest.mark.parametrize("meanwhile", ["a declared loss elsewhere", "a failover"])
+def test_a_silence_stays_fresh_for_promises_that_it_hits_later(meanwhile: str) -> None:
+    stage = Stage("a-b a-c")
+    view = stage.promise("a", "b", 400, 400)
+    stage.report("b", measured_bps={"a": 0})
+    if meanwhile == "a failover":
+        stage.save()
+        stage.fail_over()
+    else:
+        stage.declare("a-c", 0, failure=True)
+    assert stage.states(view) == {"b": "at_risk"}
+    stage.wait(80)
+    assert stage.states(view) == {"b": "will_miss"}
+
+
 def test_there_is_no_doubt_about_a_lost_copy_or_a_declared_loss() -> None:
     stage = Stage("a-b a-c a-d")
     lost, declared = stage.promise("a", "b", 100, 400), stage.promise("a", "c", 100, 400)

@@ -10,6 +10,7 @@ from duecast.controller.core.answers import REPAIRING, Answers, Ask, over_quota
 from duecast.controller.core.capacity import Capacity
 from duecast.controller.core.catalogue import Catalogue
 from duecast.controller.core.declaring import Declaring, links_of
+from duecast.controller.core.doubt import Doubt
 from duecast.controller.core.links import Links
 from duecast.controller.core.order_book import OrderBook
 from duecast.controller.core.records import Outbox, RequestRecord, check_compatible
@@ -58,7 +59,8 @@ class Core:
         self._orders = OrderBook(planner, self._sites, self._capacity, term)
         self._links = Links(planner, self._sites, self._capacity, self._orders, self._outbox)
         self._catalogue = Catalogue(planner, self._sites, self._orders, self._outbox, saved)
-        self._requests = Requests(planner, self._sites, self._orders, self._outbox, self._unsaid)
+        self._doubt = Doubt(planner, self._outbox, saved)
+        self._requests = Requests(planner, self._sites, self._orders, self._outbox, self._unsaid, self._doubt)
         self._replanner = Replanner(planner, self._sites, self._capacity, self._orders, self._requests)
         self._answers = Answers(planner, self._capacity, self._sites, self._requests.by_id)
         self._requests.restore(saved)
@@ -132,7 +134,7 @@ class Core:
             self._outbox.tell(now_s, "capacity_declared", declaring.describe(), who=caller.name, **about)
             self._links.changed(declaring.links, now_s)
             if change.failure and any(map(self._capacity.is_impaired, declaring.links)):
-                self._requests.doubt.dismiss()
+                self._doubt.dismiss(declaring.links, now_s)
             self._replanner.note_fault()
         return answer
 
@@ -162,7 +164,7 @@ class Core:
         remeasured = self._capacity.measure_at(site, None if was_down else inventory.measured_bps, now_s)
         self._links.changed(remeasured, now_s)
         if any(self._capacity.record(link).measured_bps == 0 for link in remeasured):
-            self._requests.doubt.begin(now_s)
+            self._doubt.begin(now_s)
         if was_down or change.lost or change.regained or remeasured:
             self._replanner.note_fault(change.holdings if change.lost else ())
         return True
@@ -171,7 +173,7 @@ class Core:
         """`delay_s` is how long it may take until users hear what is decided now."""
         self.planner.advance(now_s)
         if self._sites.find_silent(now_s):
-            self._requests.doubt.begin(now_s)
+            self._doubt.begin(now_s)
             self._replanner.note_fault()
         self._links.check_confirmations(now_s)
         if self.takes_newcomers(now_s):
@@ -216,7 +218,7 @@ class Core:
     @property
     def next_last_call_s(self) -> float:
         """For a caller that does not tick all the time."""
-        return min(self._requests.last_calls.next_s, self._requests.doubt.next_end_s)
+        return min(self._requests.last_calls.next_s, self._doubt.next_end_s)
 
     def drain(self, now_s: float) -> Output:
         for promise in self.planner.changed:

@@ -6,11 +6,14 @@ that is mostly wrong is no warning. So for a short while what it gives up is `at
 
 import heapq
 import math
+from collections.abc import Mapping
 
-from duecast.controller.core.records import RequestRecord
+from msgspec import Struct
+
+from duecast.controller.core.records import Outbox, RequestRecord, saved_in
 from duecast.planner.planner import Planner
 from duecast.planner.plans import Promise
-from duecast.planner.repair import is_hopeless
+from duecast.planner.repair import crossing, is_hopeless
 
 DOUBT_SLOTS = 2
 """A silence that lasts longer is taken to stay. So this is also the most notice that a true warning can lose."""
@@ -18,24 +21,34 @@ NOTICE_SLOTS = 1
 """The doubt ends this long before even a copy at full speed would be too late."""
 
 
+class DoubtRecord(Struct, frozen=True):
+    until_s: float
+
+
 class Doubt:
-    def __init__(self, planner: Planner) -> None:
-        self._planner, self._until_s = planner, -math.inf
+    def __init__(self, planner: Planner, outbox: Outbox, saved: Mapping[str, bytes]) -> None:
+        self._planner, self._outbox = planner, outbox
+        self._until_s = max((each.until_s for _, each in saved_in(saved, "doubt", DoubtRecord)), default=-math.inf)
+        self._declared: set[str] = set()
+        """The promises that a declared loss has hit since the last silence."""
         self._ends: list[tuple[float, str]] = []
 
     def begin(self, now_s: float) -> None:
         self._until_s = now_s + DOUBT_SLOTS * self._planner.settings.slot_s
+        self._outbox.save("doubt", "silence", DoubtRecord(self._until_s))
+        self._declared = set()
 
-    def dismiss(self) -> None:
-        """An operator who declares a loss hears at once what it costs."""
-        self._until_s = -math.inf
+    def dismiss(self, links: list[int], now_s: float) -> None:
+        """An operator who declares a loss hears at once what it costs. That says nothing of a silence elsewhere."""
+        if now_s < self._until_s:
+            self._declared.update(promise.id for promise in crossing(self._planner, set(links)))
 
     def covers(self, record: RequestRecord, promise: Promise, now_s: float) -> bool:
         """Notes in the record when its doubt ends, once, so that no new fault or new leader can prolong it."""
         if not promise.given_up:
             record.doubt_until_s = None
             return False
-        if record.doubt_until_s is None and self._until_s > now_s:
+        if record.doubt_until_s is None and self._until_s > now_s and record.id not in self._declared:
             record.doubt_until_s = min(self._until_s, record.due_s - self._least_needed_s(promise))
             self.watch(record)
         return now_s < (record.doubt_until_s or -math.inf) and not is_hopeless(self._planner, promise)

@@ -21,7 +21,7 @@ from duecast.planner.plans import LINK, ROUND, Plan, Promise
 FORMAT = 1
 MOST_EVENTS = 100_000
 
-Table = Literal["cluster", "dataset", "request", "plan", "link", "site", "event", "unsaid", "troubles"]
+Table = Literal["cluster", "dataset", "request", "plan", "link", "site", "event", "unsaid", "troubles", "doubt"]
 _T = TypeVar("_T")
 
 

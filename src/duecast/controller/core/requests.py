@@ -26,7 +26,9 @@ LAPSED = Refusal("no_plan_found", "the leader failed before it could answer, and
 
 
 class Requests:
-    def __init__(self, planner: Planner, sites: Sites, orders: OrderBook, outbox: Outbox, unsaid: Unsaid) -> None:
+    def __init__(
+        self, planner: Planner, sites: Sites, orders: OrderBook, outbox: Outbox, unsaid: Unsaid, doubt: Doubt
+    ) -> None:
         self._planner, self._sites, self._orders, self._outbox = planner, sites, orders, outbox
         self._number, self._unsaid = planner.backbone.site, unsaid
         self.by_id: dict[str, RequestRecord] = {}
@@ -38,7 +40,7 @@ class Requests:
         """The active ones that are at risk or will miss."""
         self.owed_bytes: Counter[str] = Counter()
         """For each tenant, size times the destinations that have not landed."""
-        self.doubt, self.last_calls = Doubt(planner), LastCalls(planner, sites)
+        self._doubt, self.last_calls = doubt, LastCalls(planner, sites)
         self._ended: deque[RequestRecord] = deque()
 
     def restore(self, saved: Mapping[str, bytes]) -> None:
@@ -128,7 +130,7 @@ class Requests:
     def _activate(self, record: RequestRecord) -> None:
         self.active[record.dataset.id].append(record)
         self.last_calls.watch(record)
-        self.doubt.watch(record)
+        self._doubt.watch(record)
         self._note_trouble(record)
         self._orders.pin(record.dataset, self._planner.holdings[record.dataset.id])
         for site in record.waiting:
@@ -201,7 +203,7 @@ class Requests:
                 self._review(self.by_id[id_], promise, promise in outcome.at_risk, obstacles, now_s)
 
     def end_doubts(self, now_s: float) -> None:
-        for id_ in self.doubt.take_ended(now_s):
+        for id_ in self._doubt.take_ended(now_s):
             if (promise := self._planner.promises.get(id_)) and promise.given_up:
                 self._review(self.by_id[id_], promise, True, Obstacles(self._planner, self._sites), now_s)
 
@@ -209,7 +211,7 @@ class Requests:
         self, record: RequestRecord, promise: Promise, at_risk: bool, obstacles: Obstacles, now_s: float
     ) -> None:
         names, before = self._planner.backbone.names, _standing(record)
-        down, in_doubt = sorted(promise.destinations & self._planner.down), self.doubt.covers(record, promise, now_s)
+        down, in_doubt = sorted(promise.destinations & self._planner.down), self._doubt.covers(record, promise, now_s)
         for site in sorted(promise.destinations):
             if site not in promise.plan.served:
                 if not in_doubt:
