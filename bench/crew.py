@@ -20,6 +20,7 @@ import psutil
 
 from duecast.lab.files import write_noise
 from duecast.lab.processes import Child, run_daemon
+from duecast.model.dataset import Dataset
 from duecast.mover.daemon import run_mover
 from tests.mover.rig import Rig, until
 
@@ -30,8 +31,10 @@ class Outcome(NamedTuple):
     """In MB/s."""
 
     published: float
+    first: float
+    """What movers carried that had just started, and whose spools had yet to get their memory."""
     carried: float
-    """From the orders until the last chunk is verified and durable."""
+    """The same again: from the orders until the last chunk is verified and durable."""
     landed: float
     sent_per_cpu: float
     received_per_cpu: float
@@ -58,6 +61,13 @@ def lay_out(folder: Path, size_bytes: int, files: int) -> None:
                 file.write(block[: size - offset])
 
 
+async def carry(rig: Rig, dataset: Dataset) -> float:
+    start_s = time.monotonic()
+    await rig.order("b", dataset, "a", rate_bps=RATE_BPS)
+    await until(lambda: rig.held("b", dataset) == dataset.whole, 300)
+    return time.monotonic() - start_s
+
+
 async def measure(rig: Rig, movers: dict[str, Child]) -> Outcome:
     def cpu_s() -> list[float]:
         crews = (rig.cluster.movers(site) for site in "ab")
@@ -73,15 +83,17 @@ async def measure(rig: Rig, movers: dict[str, Child]) -> Outcome:
         size_mb, publishing_s = dataset.size_bytes / 1e6, time.monotonic() - start_s
         await asyncio.to_thread((rig.folder / "warm").unlink)
         await rig.order("a", serve_bps=RATE_BPS)
+        first_s = await carry(rig, dataset)
+        await until(lambda: rig.landed("b", dataset), 300)
+        await rig.order("b", removals=(dataset.id,))
+        await until(lambda: not rig.held("b", dataset) and not any(rig.folder.glob("b/*/*/[0-9]*")), 60)
         start_s, before_s = time.monotonic(), cpu_s()
-        await rig.order("b", dataset, "a", rate_bps=RATE_BPS)
-        await until(lambda: rig.held("b", dataset) == dataset.whole, 300)
-        carrying_s = time.monotonic() - start_s
+        carrying_s = await carry(rig, dataset)
         used_s = [after - before for before, after in zip(before_s, cpu_s(), strict=True)]
         await until(lambda: rig.landed("b", dataset), 300)
         landing_s = time.monotonic() - start_s
-        assert len(rig.recorded("b", "transfer")) == dataset.chunks, "a chunk crossed twice"
-        return Outcome(*(size_mb / took_s for took_s in (publishing_s, carrying_s, landing_s, *used_s)))
+        assert len(rig.recorded("b", "transfer")) == 2 * dataset.chunks, "a chunk crossed twice"
+        return Outcome(*(size_mb / took_s for took_s in (publishing_s, first_s, carrying_s, landing_s, *used_s)))
     finally:
         await rig.stop_leader()
 
