@@ -15,6 +15,7 @@ from duecast.mover.core.crew.messages import Hash, ToLead
 from duecast.mover.core.inlet import Inlet
 from duecast.mover.core.timing import Timing
 from duecast.mover.crew.follower import Follower
+from duecast.mover.crew.seat import Seat
 from duecast.mover.crew.stores import FollowerStore
 from duecast.mover.dialer import Dialer
 from duecast.mover.link import Link
@@ -276,3 +277,21 @@ async def test_a_mover_goes_on_receiving_while_the_store_takes_the_last_chunk(
     finally:
         free.set()
     await until(lambda: rig.landed("b", dataset))
+
+
+async def test_a_follower_whose_store_hangs_steps_out_until_it_answers(
+    rig: Rig, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def hang_seat(seat: Seat) -> None:
+        if seat._address.endswith(f":{rig.ports['b.2']}"):
+            back.wait(30)
+        look(seat)
+
+    back, look = threading.Event(), Seat.look
+    monkeypatch.setattr(Seat, "look", hang_seat)
+    try:
+        await until(lambda: rig.crew("b")["b.2"].state == "away", 10)
+    finally:
+        back.set()
+    assert rig.crew("b")["b.3"].state == "follows"
+    await until(lambda: rig.crew("b")["b.2"].state == "follows")

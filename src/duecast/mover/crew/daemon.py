@@ -109,7 +109,7 @@ class _Crewman:
         """A new lead takes a moment to open its port. There is no address until somebody has led."""
         self._in_touch_s = time.monotonic()
         while True:
-            if address:
+            if address and self._usher.has_store():
                 # In a task of its own: a task group that is failing swallows a cancellation, and so would a SIGTERM.
                 await first_to_end(self._follow(address))
                 if time.monotonic() - self._in_touch_s > 2 * self._timing.patience_s:
@@ -130,12 +130,19 @@ class _Crewman:
         record = self._record.only(FOLLOWERS_EVENTS)
         try:
             async with self._keeper(FollowerKeeper, self._core(FollowerCore), store, record) as keeper:
-                await Follower(self._cluster, keeper, self._dialer, socket, address).run()
+                follower = Follower(self._cluster, keeper, self._dialer, socket, address)
+                await first_to_end(follower.run(), self._wait_to_lose_store())
         except* LostLead as lost:
             log.warning("lost the lead: %s", lost.exceptions[0])
         finally:
             await cut(socket)
         self._in_touch_s = time.monotonic()
+
+    async def _wait_to_lose_store(self) -> None:
+        """It would go on answering the lead and the neighbours, and keep its chunks and its share of the links."""
+        while self._usher.has_store():
+            await asyncio.sleep(self._timing.beat_s)
+        raise LostLead("the store does not answer, so this mover has left the crew until it does")
 
     async def _offer_to_lead(self) -> None:
         """A lead that has lost its network may still have its disk. It makes way if it hears no controller either."""

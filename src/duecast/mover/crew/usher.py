@@ -24,6 +24,7 @@ class Usher:
         """To make way, by a mover that reaches a controller but not this lead."""
         self._leaving_term = 0
         self._awake_s = time.monotonic()  # when the event loop last ran
+        self._answered_s = time.monotonic()  # when the store last did
         self._changed, self._stop = asyncio.Event(), threading.Event()
 
     async def run(self) -> None:
@@ -43,6 +44,10 @@ class Usher:
             self._changed.clear()
             await self._changed.wait()
 
+    def has_store(self) -> bool:
+        """A network file system that has lost its server gives no error. It hangs."""
+        return time.monotonic() - self._answered_s < 2 * self._timing.patience_s
+
     def make_way(self, term: int) -> None:
         self._leaving_term = term
         self.leads &= self.term != term
@@ -52,6 +57,7 @@ class Usher:
         while True:
             try:
                 leads = self._keep() if leads else self._wait()
+                self._answered_s = time.monotonic()
             except OSError as error:
                 loop.call_soon_threadsafe(self._complain, error)
             if seat.token and (news := (seat.token.term, seat.token.address, leads)) != told:

@@ -140,3 +140,12 @@ def test_a_follower_asks_only_for_what_it_is_dealt_and_stops_everything_when_its
     core.tick(1.0)
     assert Cancel(0) in sent(1.0)
     assert not core.last_calls
+
+
+def test_a_mover_whose_write_never_ends_loses_the_chunk_all_the_same() -> None:
+    crew = Crew()
+    crew.lead.holds(Stored(DATA, 1))
+    crew.wait(3, busy=3 << 50)
+    assert (crew.others, crew.lead.dealer.returned) == (0, {})
+    crew.wait(3, busy=3 << 50)
+    assert crew.lead.dealer.returned[DATA.id] & 3 << 50 == 3 << 50

@@ -3,7 +3,7 @@
     free --deal--> dealt --held--> gone
                      |  nothing has come of it for a while, or others are many times quicker
                      v
-                 withdrawn --its mover obeys, and is not writing it; or has left--> returned --collected--> free
+                 withdrawn --its mover has left, or obeys and is idle or hung--> returned --collected--> free
 
 A chunk is with one mover at a time, and is dealt again only after a look in the store has shown that it is not there.
 """
@@ -40,6 +40,8 @@ class _Deal:
     """When it was dealt, or last seen to be under way."""
     withdrawn_in: int | None = None
     """The number of the first grant that leaves it out."""
+    given_up_s: float = math.inf
+    """A write that has not ended by then may never. If it does, it stores the same bytes as the next mover's."""
 
 
 @dataclass(slots=True)
@@ -81,10 +83,10 @@ class Dealer:
         for key, deal in own.items():
             deal.busy_s = now_s if key in under_way else deal.busy_s
             if deal.withdrawn_in is not None:
-                if report.obeying >= deal.withdrawn_in and key not in under_way:
+                if report.obeying >= deal.withdrawn_in and (key not in under_way or now_s > deal.given_up_s):
                     self._return(*key)
             elif deal.link in straggling or now_s - deal.busy_s > self._timing.stall_s:
-                deal.withdrawn_in = next_number
+                deal.withdrawn_in, deal.given_up_s = next_number, now_s + 2 * self._timing.stall_s
                 if deal.link in straggling or deal.link not in working:
                     self._links[deal.link].resting_s[member] = now_s + 2 * self._timing.stall_s
         for name in straggling:  # if it is the link that has slowed down, no chunk may be given up again and again
