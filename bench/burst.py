@@ -2,6 +2,7 @@
 
     python -m bench.burst  # 2,000 active, then 500 requests in 20 s
     python -m bench.burst --scenario thousand --active 300 --burst 200
+    python -m bench.burst --scenario thousand --active 600 --burst 100 --later 7 --larger 30
     python -m bench.burst --scenario tenfold --active 20000
 
 Three real controllers and three etcd members, over TLS. The movers are stand-ins that report without moving bytes.
@@ -20,6 +21,7 @@ from pathlib import Path
 
 import msgspec
 import psutil
+from msgspec.structs import replace
 
 from duecast.client import AsyncClient
 from duecast.lab import Lab
@@ -86,6 +88,22 @@ async def storm(lab: Lab, client: AsyncClient, submissions: Sequence[Submission]
     print(f"in a storm, whose 10 s had the statuses {dict(statuses)}: {summary(answers)}")
 
 
+async def hardest(lab: Lab, client: AsyncClient, scenario: Scenario) -> None:
+    """One at a time: a day of a link's rate, to the most sites. As soon as possible, and then a tenth sooner."""
+    size_bytes = round(scenario.links[0].gbps * GBPS / 8 * 288 * lab.settings.slot_s)
+    waits_s = []
+    for request in sorted(scenario.requests[:100], key=lambda request: -len(request.destinations))[:4]:
+        question = Question(source=request.source, destinations=request.destinations, size_bytes=size_bytes, asap=True)
+        for _ in range(2):
+            began_s, promised = time.monotonic(), None
+            with suppress(Unavailable):
+                promised = (await client.quote(question)).promised
+            waits_s.append(f"{time.monotonic() - began_s:.1f} s{'' if promised else ' (no)'}")
+            within_s = 0.9 * (promised.timestamp() - time.time()) if promised else 2016 * lab.settings.slot_s
+            question = replace(question, asap=False, within_s=within_s)
+    print(f"the hardest questions: {', '.join(waits_s)}")
+
+
 async def insist(client: AsyncClient, submissions: Sequence[Submission], over_s: float) -> list[crowd.Answer]:
     """Asks again after "unavailable", so that a wait beyond 10 s is measured too."""
 
@@ -115,7 +133,17 @@ async def measure(lab: Lab, scenario: Scenario, given: argparse.Namespace) -> No
             print(f"{fault.__name__} the leader: {summary(await insist(client, submissions[end + number :: 3], 2))}")
             lab.daemons.wake(leader)
             await asyncio.sleep(5)
+        await hardest(lab, client, scenario)
+        print(f"  leader: {psutil.Process(lab.daemons.pid(lab.leader())).memory_info().rss >> 20} MiB")
     assert not bugs(lab), bugs(lab)
+
+
+def stretched(scenario: Scenario, later: float, larger: float) -> Scenario:
+    requests = (
+        replace(each, deadline_s=each.at_s + later * (each.deadline_s - each.at_s), size_tb=larger * each.size_tb)
+        for each in scenario.requests
+    )
+    return replace(scenario, requests=tuple(requests))
 
 
 def main() -> None:
@@ -124,11 +152,13 @@ def main() -> None:
     parser.add_argument("--active", type=int, default=2100, help="requests before the burst; a few land meanwhile")
     parser.add_argument("--burst", type=int, default=500)
     parser.add_argument("--over-s", type=float, default=20)
+    parser.add_argument("--later", type=float, default=1, help="times the time until each deadline")
+    parser.add_argument("--larger", type=float, default=1, help="times each size")
     parser.add_argument("--speedup", type=float, default=10)
     parser.add_argument("--folder", type=Path, help="keep the logs here")
     given = parser.parse_args()
     with tempfile.TemporaryDirectory() as folder:
-        scenario = crowd.make_scenario(given.scenario, Path(folder))
+        scenario = stretched(crowd.make_scenario(given.scenario, Path(folder)), given.later, given.larger)
         with crowd.crowded_lab(scenario, given.speedup, given.folder or Path(folder) / "lab") as lab:
             asyncio.run(measure(lab, scenario, given))
 

@@ -82,7 +82,8 @@ def describe(waits_s: Sequence[float], lags: Sequence[Lag], loads: Sequence[Line
             for cause in sorted({lag.cause for lag in lags})
         ),
         f"the leader: {sum(cores) / len(cores):.0%} of a core, {max(cores):.0%} in its busiest slot;"
-        f" at most {max(load['memory_bytes'] for load in loads) >> 20} MiB",
+        f" at most {max(load['memory_bytes'] for load in loads) >> 20} MiB;"
+        f" it waited for a core up to {max(load.get('starved', 0) for load in loads):.0%} of a slot",
     ]
     return "\n".join(lines)
 

@@ -26,8 +26,9 @@ from duecast.model.api import Publication
 from duecast.model.dataset import Dataset, chunk_bytes_for
 from duecast.model.orders import INVITATION, KNOCK, Fetch, Holding, Inventory, Orders
 from duecast.mover.control import pause_s
-from duecast.mover.dialer import cut
+from duecast.mover.dialer import MAX_ORDERS_BYTES, cut
 from duecast.net import tls
+from duecast.net.patches import WANTED, Patches
 from duecast.net.tasks import first_to_end
 
 
@@ -55,7 +56,7 @@ class StandIn:
 
     async def _call(self, address: str, context: ssl.SSLContext) -> None:
         """As a mover does, it waits at every controller, and reports to the one that invited it last."""
-        settings, url = self._cluster.settings, f"wss://{address}/v1/mover?wait"
+        settings, url = self._cluster.settings, f"wss://{address}/v1/mover?wait&{WANTED}"
         while True:
             with suppress(aiohttp.ClientError, OSError):
                 async with asyncio.timeout(5):
@@ -74,6 +75,7 @@ class StandIn:
 
     async def _listen(self, socket: aiohttp.ClientWebSocketResponse) -> None:
         """Answers each frame with a report: the leader sends one every beat."""
+        patches = Patches()
         async for message in socket:
             if message.data == KNOCK or (message.data == INVITATION and socket is self._socket):
                 continue
@@ -83,7 +85,7 @@ class StandIn:
                 return
             self._carry_out()
             if message.type is aiohttp.WSMsgType.BINARY:
-                self._obey(msgspec.msgpack.decode(message.data, type=Orders))
+                self._obey(msgspec.msgpack.decode(patches.apply(message.data, MAX_ORDERS_BYTES), type=Orders))
             await self._report(socket, full=message.data == INVITATION)
 
     def _obey(self, orders: Orders) -> None:

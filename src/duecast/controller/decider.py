@@ -24,6 +24,9 @@ BREATH_S = 0.002
 BREATHS = 8
 """After deciding for BREATH_S, let the event loop go round this often. An answer needs some twenty rounds on its
 way in, to the ledger and out; if each had to wait for a step of the replan, that would be most of its time."""
+LONG_BREATH_S = 0.25
+"""On a leader that is short of CPU, every round serves hundreds of movers. Counted in rounds alone, a breath then took
+seconds, and deciding got a fiftieth of the thread. So a breath ends after this, and as long again is for deciding."""
 REPLAN_TURN_S = 0.01
 """A step takes about 0.1 ms. With a breath after every few, a busy loop would stretch a replan fivefold."""
 
@@ -110,7 +113,7 @@ class Decider:
             self._commits.stop()
 
     async def _take_turns(self, core: Core) -> None:
-        rested_s = time.monotonic()
+        rested_s, stint_s = time.monotonic(), BREATH_S
         while True:
             ready = partial(_ready, core, core.takes_newcomers(self._clock.now_s()))
             if (popped := self._queue.pop(ready)) is None:
@@ -126,10 +129,8 @@ class Decider:
             elif turn.waiters:
                 self._answer(core, turn)
             self._queue.charge(lane, time.monotonic() - began_s)
-            if (busy_s := time.monotonic() - rested_s) > BREATH_S:
-                # More after a long turn, as each mover's reader catches up by one inventory a round.
-                for _ in range(BREATHS + int(busy_s / BREATH_S)):
-                    await asyncio.sleep(0)
+            if (busy_s := time.monotonic() - rested_s) > stint_s:
+                stint_s = max(BREATH_S, min(await _breathe(busy_s), LONG_BREATH_S))
                 rested_s = time.monotonic()
 
     def _answer(self, core: Core, turn: _Turn) -> None:
@@ -182,6 +183,16 @@ class Decider:
             *(took_s, replan.steps, replan.busy_s, 1000 * replan.longest_s, replan.answers),
             extra={"replan_s": round(took_s, 4)},
         )
+
+
+async def _breathe(busy_s: float) -> float:
+    """Returns how long it took. More rounds after a long turn: a mover's reader takes one inventory in each."""
+    began_s = time.monotonic()
+    for _ in range(BREATHS + int(busy_s / BREATH_S)):
+        await asyncio.sleep(0)
+        if time.monotonic() - began_s > max(busy_s, LONG_BREATH_S):
+            break
+    return time.monotonic() - began_s
 
 
 def _awaits_decision(core: Core, turn: _Turn) -> bool:

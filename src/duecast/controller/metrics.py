@@ -5,6 +5,7 @@ import logging
 import time
 from collections.abc import Iterable, Iterator, Mapping
 from dataclasses import dataclass
+from pathlib import Path
 from typing import get_args
 
 import psutil
@@ -75,14 +76,16 @@ class Metrics:
             now_s, totals = time.monotonic(), self._totals()
             load = {name: round((total - before[name]) / (now_s - began_s), 3) for name, total in totals.items()}
             memory_bytes = psutil.Process().memory_info().rss
-            words = 100 * load["cores"], now_s - began_s, memory_bytes >> 20
-            log.info("used %.0f%% of a core for %.0f s, in %d MiB", *words, extra=load | {"memory_bytes": memory_bytes})
+            words = 100 * load["cores"], now_s - began_s, memory_bytes >> 20, 100 * load["starved"]
+            text = "used %.0f%% of a core for %.0f s, in %d MiB, and waited for one %.0f%% of the time"
+            log.info(text, *words, extra=load | {"memory_bytes": memory_bytes})
             began_s, before = now_s, totals
 
     def _totals(self) -> dict[str, float]:
         samples = {sample.name: sample.value for metric in self._registry.collect() for sample in metric.samples}
         return {
             "cores": time.process_time(),
+            "starved": _starved_s(),
             "received_bytes_per_s": samples["duecast_received_from_movers_bytes_total"],
             "sent_bytes_per_s": samples["duecast_sent_to_movers_bytes_total"],
             "ledger_writes_per_s": samples["duecast_commit_seconds_count"],
@@ -141,6 +144,14 @@ class Snapshot(Collector):
         ):
             samples = [((link.source, link.target), scale * getattr(link, field)) for link in status.links]
             yield _gauges(name, meaning, ["source", "target"], samples)
+
+
+def _starved_s() -> float:
+    """How long this thread was ready to run, and had no core. Its CPU time alone makes a starved leader look idle."""
+    try:
+        return int(Path("/proc/thread-self/schedstat").read_text().split()[1]) / 1e9
+    except OSError:
+        return 0.0
 
 
 def _gauge(name: str, meaning: str, value: float) -> Metric:

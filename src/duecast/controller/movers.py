@@ -16,6 +16,7 @@ from duecast.controller.metrics import Metrics
 from duecast.ledger import Term
 from duecast.model.orders import Inventory, Orders
 from duecast.net import tls
+from duecast.net.patches import Patches
 
 log = logging.getLogger(__name__)
 
@@ -29,6 +30,7 @@ class _Line:
     """One mover's connection. Its whole queue is one set of orders, since newer orders replace all older ones."""
 
     transport: asyncio.Transport
+    patches: Patches | None
     heard_s: float = 0.0
     looks_to_beat: int = 0
     orders: Orders | None = None
@@ -90,11 +92,13 @@ class Movers:
         for line in self._lines.values():
             tls.abort(line.transport)
 
-    async def serve(self, site: str, socket: web.WebSocketResponse, transport: asyncio.Transport, first: bytes) -> None:
+    async def serve(
+        self, site: str, socket: web.WebSocketResponse, transport: asyncio.Transport, first: bytes, *, patched: bool
+    ) -> None:
         """`first` is the inventory with which the mover has left the lobby."""
         if self._closed:
             return
-        line = _Line(transport)
+        line = _Line(transport, Patches() if patched else None)
         try:
             async with asyncio.TaskGroup() as tasks:
                 speaking = tasks.create_task(self._speak(line, socket))
@@ -144,7 +148,8 @@ class Movers:
                     self._metrics.to_movers.inc(len(beat))
                     continue
                 orders, line.orders = msgspec.structs.replace(line.orders, clock_s=self._clock.now_s()), None
-                await socket.send_bytes(frame := msgspec.msgpack.encode(orders))
+                whole = msgspec.msgpack.encode(orders)
+                await socket.send_bytes(frame := line.patches.make(whole) if line.patches else whole)
                 self._metrics.to_movers.inc(len(frame))
                 self._unsent -= 1
                 if self._unsent > 0:

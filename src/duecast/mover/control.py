@@ -23,9 +23,10 @@ from duecast.model.orders import INVITATION, KNOCK, Orders
 from duecast.model.settings import MESSAGES_PER_S, Settings
 from duecast.mover import protocol
 from duecast.mover.core.state import MoverCore
-from duecast.mover.dialer import Dialer, cut, is_acknowledged
+from duecast.mover.dialer import MAX_ORDERS_BYTES, Dialer, cut, is_acknowledged
 from duecast.mover.inbox import Inbox
 from duecast.mover.tunnel import tunnel
+from duecast.net.patches import Patches
 from duecast.net.tasks import first_to_end
 
 log = logging.getLogger(__name__)
@@ -181,10 +182,11 @@ class Control:
                 self._lost_s = time.monotonic()
 
     async def _listen(self, socket: ClientWebSocketResponse) -> None:
+        patches = Patches()
         async for frame in socket:
             self._heard_s = time.monotonic()
             if frame.type == WSMsgType.BINARY:
-                self._obey(protocol.decode(_ORDERS, frame.data))
+                self._obey(protocol.decode(_ORDERS, patches.apply(frame.data, MAX_ORDERS_BYTES)))
                 self.news.set()
             elif frame.type != WSMsgType.TEXT:
                 return

@@ -18,7 +18,7 @@ from duecast.mover.core.callers import Choice
 from duecast.mover.core.timing import Timing
 from duecast.mover.link import PATH, Link
 from duecast.mover.protocol import MAX_FRAME_BYTES
-from duecast.net import tls
+from duecast.net import patches, tls
 from duecast.net.sockets import connect
 from duecast.net.tasks import at_most, first_to_end
 
@@ -91,9 +91,8 @@ class Dialer:
     async def controller(self, name: str, through: tuple[str, int] | None = None) -> ClientWebSocketResponse:
         """Through a neighbour only the leader accepts. Directly any does, and lets us wait until it leads."""
         address = through or split_address(self._cluster.controllers[name].address)
-        return await self._open(
-            address, "/v1/mover" if through else "/v1/mover?wait", tls.identity("controller", name), MAX_ORDERS_BYTES
-        )
+        path = f"/v1/mover?{patches.WANTED}" + ("" if through else "&wait")
+        return await self._open(address, path, tls.identity("controller", name), MAX_ORDERS_BYTES)
 
     @contextlib.contextmanager
     def _noting_failure(self, name: str, mover: str) -> Iterator[None]:

@@ -25,6 +25,7 @@ from duecast.model.errors import Denied
 from duecast.model.orders import Holding, Inventory, Orders
 from duecast.net import tls
 from duecast.net.certificates import issue
+from duecast.net.patches import WANTED, Patches
 from tests.cluster.fixtures import eventually, publish_noise
 from tests.controller.records import bugs, log_of, session, standby
 
@@ -138,6 +139,18 @@ async def test_the_newest_connection_of_a_site_gets_its_orders(lab: Lab) -> None
             while (message := await new.receive()).type is aiohttp.WSMsgType.TEXT:
                 assert float(message.data) == pytest.approx(lab.client.now_s(), abs=5)
         assert msgspec.msgpack.decode(message.data, type=Orders).site == "idle"
+
+
+async def test_a_mover_that_asks_for_patches_gets_only_what_has_changed(lab: Lab) -> None:
+    async with as_site(lab, lab.leader()) as mover, mover.ws_connect(f"/v1/mover?{WANTED}") as socket:
+        frames, patches = list[bytes](), Patches()
+        while len(frames) < 2:
+            await socket.send_bytes(inventory())
+            while (message := await socket.receive(timeout=5)).type is aiohttp.WSMsgType.TEXT:
+                pass
+            frames.append(message.data)
+    assert [msgspec.msgpack.decode(patches.apply(frame, 10**6), type=Orders).site for frame in frames] == ["idle"] * 2
+    assert len(frames[1]) < len(frames[0]) / 2
 
 
 async def test_movers_that_hang_up_in_the_handshake_are_no_bug(lab: Lab) -> None:

@@ -26,7 +26,7 @@ from duecast.controller.errors import Busy
 from duecast.controller.metrics import Snapshot
 from duecast.model import protocol
 from duecast.model.errors import Denied, DuecastError, Invalid, Unavailable
-from duecast.net import tls
+from duecast.net import patches, tls
 
 audit_log = logging.getLogger("duecast.calls")
 
@@ -96,7 +96,7 @@ class _Api:
         site = tls.caller(request, "site")
         if site is None or site not in self._controller.cluster.sites:
             raise Denied("only a mover of this cluster may connect here, with its certificate")
-        controller, patient = self._controller, "wait" in request.query
+        controller, patient, patched = self._controller, "wait" in request.query, patches.WANTED in request.query
         if not patient and controller.leadership is None:
             controller.standing.turned_away(site)
             raise Unavailable("this controller does not lead")
@@ -108,7 +108,7 @@ class _Api:
         if transport := request.transport:
             try:
                 if (first := await controller.lobby.wait(site, socket)) is not None and controller.leadership:
-                    await controller.leadership.movers.serve(site, socket, transport, first)
+                    await controller.leadership.movers.serve(site, socket, transport, first, patched=patched)
             finally:
                 tls.abort(transport)  # a closing handshake could wait for ever on a frozen mover
         return socket
