@@ -56,7 +56,7 @@ async def burst(lab: Lab, client: AsyncClient, submissions: Sequence[Submission]
     leader = psutil.Process(lab.daemons.pid(status.leader))
     leader.cpu_percent()
     replans = len(log_of(lab, status.leader, "replanned"))
-    answers = await crowd.submit_evenly(client, submissions, over_s)
+    answers = await insist(client, submissions, over_s)
     print(f"burst with {status.active} active: {summary(answers)}")
     print(f"  leader: {leader.cpu_percent():.0f}% of a core, {leader.memory_info().rss >> 20} MiB")
     print(f"  longest collection since the start: {await longest_pause_ms(lab, status.leader):.0f} ms")
@@ -104,16 +104,19 @@ async def hardest(lab: Lab, client: AsyncClient, scenario: Scenario) -> None:
     print(f"the hardest questions: {', '.join(waits_s)}")
 
 
-async def insist(client: AsyncClient, submissions: Sequence[Submission], over_s: float) -> list[crowd.Answer]:
+async def persist(client: AsyncClient, submission: Submission) -> crowd.Answer:
     """Asks again after "unavailable", so that a wait beyond 10 s is measured too."""
+    began_s = time.monotonic()
+    for _ in range(10):
+        with suppress(Unavailable):
+            return crowd.Answer((await crowd.submit(client, submission)).view, time.monotonic() - began_s)
+    raise SystemExit("no answer at all")
 
+
+async def insist(client: AsyncClient, submissions: Sequence[Submission], over_s: float) -> list[crowd.Answer]:
     async def one(number: int) -> crowd.Answer:
         await asyncio.sleep(over_s * number / len(submissions))
-        began_s = time.monotonic()
-        for _ in range(10):
-            with suppress(Unavailable):
-                return crowd.Answer((await crowd.submit(client, submissions[number])).view, time.monotonic() - began_s)
-        raise SystemExit("no answer at all")
+        return await persist(client, submissions[number])
 
     return await asyncio.gather(*map(one, range(len(submissions))))
 
@@ -124,7 +127,7 @@ async def measure(lab: Lab, scenario: Scenario, given: argparse.Namespace) -> No
         submissions = await crowd.publish_all(client, scenario.requests[: end + 3 * DURING_FAULT], given.speedup)
         await longest_pause_ms(lab, lab.leader())
         began_s = time.monotonic()
-        answers = await crowd.at_most(16, partial(crowd.submit, client), submissions[: given.active])
+        answers = await crowd.at_most(16, partial(persist, client), submissions[: given.active])
         print(f"filling, 16 at once, {len(answers) / (time.monotonic() - began_s):.0f} a second: {summary(answers)}")
         await burst(lab, client, submissions[given.active : end], given.over_s)
         await storm(lab, client, submissions[end::3], scenario)

@@ -18,7 +18,7 @@ import msgspec
 from msgspec.structs import replace
 
 from bench import targets
-from bench.burst import insist
+from bench.burst import persist
 from bench.fleet import scenario as fleet
 from duecast.lab import Lab
 from duecast.lab.records import Line
@@ -34,18 +34,20 @@ PANELS = (
     ("traffic_bytes_per_s", "to and from movers, kB/s", 1e-3),
     ("ledger_bytes_per_s", "to the ledger, kB/s", 1e-3),
     ("ledger_writes_per_s", "ledger writes a second", 1),
+    ("hops_per_s", "the work: hops booked a second", 1),
 )
 
 
-async def play(lab: Lab, scenario: Scenario, *, kill: bool) -> str:
+async def play(lab: Lab, scenario: Scenario, *, kill: bool) -> tuple[str, int]:
+    """How it measures up, and the links of all its plans together."""
     slot_s = lab.settings.slot_s
     async with lab.async_client() as client:
         submissions = await crowd.publish_all(client, scenario.requests, fleet.SPEEDUP)
         await asyncio.sleep(-time.time() % slot_s)
 
-        async def ask(at_s: float, submission: Submission) -> float:
+        async def ask(at_s: float, submission: Submission) -> crowd.Answer:
             await asyncio.sleep(at_s / fleet.SPEEDUP)
-            return (await insist(client, [submission], 0))[0].wait_s
+            return await persist(client, submission)
 
         async def fail() -> None:
             await asyncio.sleep(0.7 * scenario.requests[-1].at_s / fleet.SPEEDUP)
@@ -54,10 +56,12 @@ async def play(lab: Lab, scenario: Scenario, *, kill: bool) -> str:
         async with asyncio.TaskGroup() as tasks:
             if kill:
                 tasks.create_task(fail())
-            waits_s = await asyncio.gather(*map(ask, (each.at_s for each in scenario.requests), submissions))
+            answers = await asyncio.gather(*map(ask, (each.at_s for each in scenario.requests), submissions))
         events = [event async for event in client.events()]
     lags = list(targets.plan_lags(map(lab.layout.record, lab.names.sites), events, slot_s))
-    return targets.describe(waits_s, lags, targets.leader_loads(map(lab.layout.log, lab.names.controllers)), slot_s)
+    loads = targets.leader_loads(map(lab.layout.log, lab.names.controllers))
+    hops = sum(len(answer.view.hops) for answer in answers)
+    return targets.describe([answer.wait_s for answer in answers], lags, loads, slot_s), hops
 
 
 def measure(sites: int, traffic: str, given: argparse.Namespace, folder: Path) -> Line:
@@ -68,11 +72,13 @@ def measure(sites: int, traffic: str, given: argparse.Namespace, folder: Path) -
         due = (replace(each, deadline_s=each.at_s + 3600 * given.due_hours) for each in scenario.requests)
         scenario = replace(scenario, requests=tuple(due))
     with crowd.crowded_lab(scenario, fleet.SPEEDUP, folder) as lab:
-        print(f"{sites} sites, {requests} requests\n{asyncio.run(play(lab, scenario, kill=given.kill))}")
+        text, hops = asyncio.run(play(lab, scenario, kill=given.kill))
+        print(f"{sites} sites, {requests} requests\n{text}")
         assert not bugs(lab), bugs(lab)
         loads = targets.leader_loads(map(lab.layout.log, lab.names.controllers))[-3:]
     for load in loads:
         load["traffic_bytes_per_s"] = load["received_bytes_per_s"] + load["sent_bytes_per_s"]
+        load["hops_per_s"] = hops / given.minutes / 60
     means = {key: sum(load[key] for load in loads) / len(loads) * factor for key, _, factor in PANELS}
     print("; ".join(f"{title}: {means[key]:.1f}" for key, title, _ in PANELS), flush=True)
     return means
@@ -81,7 +87,7 @@ def measure(sites: int, traffic: str, given: argparse.Namespace, folder: Path) -
 def plot(figures: dict[str, dict[int, Line]], path: Path) -> None:
     from matplotlib.figure import Figure
 
-    figure = Figure(figsize=(13, 2.8), layout="constrained")
+    figure = Figure(figsize=(15, 2.8), layout="constrained")
     for axes, (key, title, _) in zip(figure.subplots(1, len(PANELS)), PANELS, strict=True):
         for traffic, by_sites in figures.items():
             axes.plot(list(by_sites), [each[key] for each in by_sites.values()], "o-", label=f"{traffic} traffic")

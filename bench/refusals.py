@@ -64,7 +64,7 @@ def ask(planner: Planner, name: str, copy: Copy) -> bool:
 
 def room_chunks(planner: Planner, *, less_booked: bool) -> Floats:
     window = planner.window(planner.first_round + 24)
-    room_bytes = (window.limit - window.booked * less_booked)[: planner.timetable.links]
+    room_bytes = (window.limit[window.pattern] - window.booked * less_booked)[: planner.timetable.links]
     return (room_bytes[:, window.first - window.origin : window.end - window.origin] // SETTINGS.chunk_bytes) * 1.0
 
 

@@ -1,5 +1,6 @@
 import random
 from itertools import product
+from typing import Any
 
 import numpy as np
 import pytest
@@ -10,13 +11,14 @@ from bench.refusals import SETTINGS, ask, examine, random_copy, small_backbone
 from duecast.model.dataset import Dataset
 from duecast.model.topology import Link, Site, Topology
 from duecast.model.units import GBPS
-from duecast.planner import making_room
-from duecast.planner.admission import admit
+from duecast.planner import making_room, routing
+from duecast.planner.admission import ASAP, admit, earliest
 from duecast.planner.checker import delivery_problem, totals_problem
+from duecast.planner.kernel import Ints
 from duecast.planner.planner import Planner
 from duecast.planner.plans import Promise
 from duecast.planner.repair import release, repair
-from duecast.planner.steiner import make_graph
+from duecast.planner.steiner import make_graph, steiner_tree
 from duecast.planner.timed_trees import NO_CELL, timed_tree
 from duecast.planner.timetable import Limit
 
@@ -30,7 +32,7 @@ def assert_sound(planner: Planner) -> None:
     assert planner.rejected_plans == 0
     assert totals_problem(planner.timetable, planner.promises.values()) is None
     window = planner.window(planner.timetable.end_round, Limit.CAPACITY)
-    assert (window.booked <= window.limit)[:, window.first - window.origin :].all()
+    assert (window.booked <= window.limit[window.pattern])[:, window.first - window.origin :].all()
     for promise in planner.promises.values():
         assert delivery_problem(planner.backbone.graph, promise, planner.holdings[promise.dataset.id]) is None
 
@@ -107,3 +109,20 @@ def test_a_search_that_has_used_up_its_allowance_fails_and_changes_nothing(monke
         assert not ask(planner, "in a hurry", Copy(0, [4], 940, 20))
     assert_sound(planner)
     assert ask(planner, "at leisure", Copy(0, [4], 940, 20))
+
+
+def test_the_search_for_the_earliest_finish_turns_rough_once_its_work_is_done(monkeypatch: pytest.MonkeyPatch) -> None:
+    """On a thousand sites, each of its thorough tries can take seconds."""
+    planner, polished = planner_on("ab bc cd da be"), []
+    assert ask(planner, "either way round", Copy(0, [2], 800, 20))
+    dataset = planner.promises["either way round"].dataset
+
+    def search(*arguments: Any) -> Ints:
+        polished.append(arguments[-1])
+        return steiner_tree(*arguments)
+
+    monkeypatch.setattr(routing, "steiner_tree", search)
+    found = earliest(planner, Promise("soon", dataset, frozenset({2, 4}), 0), 1000, ASAP._replace(work=1))
+    assert found
+    assert planner.still_fits(Promise("soon", dataset, found.destinations, found.end_round), found.plan)
+    assert sum(polished) <= 1

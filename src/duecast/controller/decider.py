@@ -27,6 +27,8 @@ way in, to the ledger and out; if each had to wait for a step of the replan, tha
 LONG_BREATH_S = 0.25
 """On a leader that is short of CPU, every round serves hundreds of movers. Counted in rounds alone, a breath then took
 seconds, and deciding got a fiftieth of the thread. So a breath ends after this, and as long again is for deciding."""
+HURRY_S = 2.0
+"""A token whose questions about room would take longer than this at their usual pace has them answered in a hurry."""
 REPLAN_TURN_S = 0.01
 """A step takes about 0.1 ms. With a breath after every few, a busy loop would stretch a replan fivefold."""
 
@@ -62,6 +64,7 @@ class Decider:
         self._wake = asyncio.Event()
         self._step_queued = self._closed = False
         self._replan: _Replan | None = None
+        self._usual_s = 0.0  # for a question about room, of late, without hurry
 
     def __len__(self) -> int:
         return len(self._queue)
@@ -127,27 +130,31 @@ class Decider:
                 while self._step(core) and time.monotonic() - began_s < REPLAN_TURN_S:
                     pass
             elif turn.waiters:
-                self._answer(core, turn)
+                self._answer(core, turn, behind=self._queue.waiting(lane))
             self._queue.charge(lane, time.monotonic() - began_s)
             if (busy_s := time.monotonic() - rested_s) > stint_s:
                 stint_s = max(BREATH_S, min(await _breathe(busy_s), LONG_BREATH_S))
                 rested_s = time.monotonic()
 
-    def _answer(self, core: Core, turn: _Turn) -> None:
+    def _answer(self, core: Core, turn: _Turn, behind: int) -> None:
         outcome: object
         if time.monotonic() - turn.asked_s > timing.QUEUE_S:
             _release(turn, Busy("this token asks more than its share of the controller can answer"))
             return
         if _awaits_decision(core, turn):
             core.decide_inherited(self._clock.now_s())
+        began_s, hurried = time.monotonic(), turn.needs_room and behind * self._usual_s > HURRY_S
         try:
-            outcome = turn.decide(core, self._clock.now_s())
+            with core.planner.hurrying(hurried):
+                outcome = turn.decide(core, self._clock.now_s())
         except DuecastError as error:
             outcome = error
         except Exception:
             # The core may be half changed, so the term ends. A retry would only end the next leader's too.
             _release(turn, Failed("the controller failed on this call, and saved nothing of it; see its log"))
             raise
+        if turn.needs_room and not hurried:
+            self._usual_s += (time.monotonic() - began_s - self._usual_s) / 8
         self._commits.once_saved(partial(_release, turn, outcome))
         if self._replan:
             self._replan.answers += 1

@@ -19,6 +19,9 @@ class FairQueue(Generic[Item]):
     def __len__(self) -> int:
         return sum(map(len, self._lanes.values()))
 
+    def waiting(self, lane: Hashable) -> int:
+        return len(self._lanes.get(lane, ()))
+
     def push(self, lane: Hashable, item: Item) -> None:
         self._lanes.setdefault(lane, deque()).append(item)
 

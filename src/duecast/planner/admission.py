@@ -29,7 +29,7 @@ class Care(NamedTuple):
     precision: float
     """A share of the wait."""
     work: int
-    """For bettering the first plan that fits."""
+    """For finding a first plan, after which all searches are rough. And as much again for bettering it."""
     delay: int
     """The plan leaves this many rounds alone, so it can be taken that late."""
 
@@ -88,7 +88,7 @@ def _search(planner: Planner, promise: Promise, *, dry_run: bool) -> bool:
     limit = _limit_for(planner, promise)
     if limit > Limit.BOOKABLE and planner.book(promise, promise.dataset.whole, planner.router(promise, QUICK, limit)):
         return True
-    if not (planner.failed_searches.lasts and planner.recent_searches.lasts):
+    if planner.hurried or not (planner.failed_searches.lasts and planner.recent_searches.lasts):
         return False
     found = book_making_room(planner, promise, promise.dataset.whole, limit)
     planner.recent_searches.spend(failed=not found)
@@ -111,12 +111,18 @@ def earliest(planner: Planner, promise: Promise, last_round: int, care: Care) ->
     """The promise with a plan that ends as early as can be found, from its own end to `last_round`. Books nothing."""
     first = planner.first_round + care.delay
     too_early = max(first, promise.end_round - 1, _cut_bound(planner, promise, last_round) - 1)
-    stride, found = max(4, int(care.precision * (too_early - first))), None
+    stride, found, work = max(4, int(care.precision * (too_early - first))), None, care.work
     while found is None:
         if too_early >= last_round:
             return None
         end_round = min(last_round, too_early + stride)
-        found = _planned(planner, replace(promise, end_round=end_round), care)[0]
+        if work > 0:
+            with planner.at_most(work):
+                found = _planned(planner, replace(promise, end_round=end_round), care)[0]
+                work = int(planner.allowance.left)
+        if found is None and work <= 0:
+            care = care._replace(effort=ROUGH)
+            found = _planned(planner, replace(promise, end_round=end_round), care)[0]
         if found is None:
             too_early, stride = end_round, stride * 2
     with planner.at_most(care.work):
@@ -166,12 +172,12 @@ def _cut_bound(planner: Planner, promise: Promise, last_round: int) -> int:
         if not cuts:
             break
         # Beyond the timetable nothing is booked, so its last round tells how the links go on.
-        columns = slice(end_round - timetable.origin, None)
-        free = np.maximum(0, window.limit[cuts[0].links, columns] - window.booked[cuts[0].links, columns]).sum(axis=0)
+        links, columns = cuts[0].links, slice(end_round - timetable.origin, None)
+        free = np.maximum(0, timetable.bookable[links, columns] - timetable.booked[links, columns]).sum(axis=0)
         short_bytes = cuts[0].needed_bytes - cuts[0].free_bytes - np.concatenate([[0], free.cumsum()])
         end_round += int(np.count_nonzero(short_bytes[:-1] > 0))
         if short_bytes[-1] > 0:
-            end_round += int(short_bytes[-1] // max(1, window.limit[cuts[0].links, -1].sum())) + 1
+            end_round += int(short_bytes[-1] // max(1, timetable.bookable[links, -1].sum())) + 1
         if end_round > last_round:
             break
     return end_round

@@ -10,12 +10,13 @@ import numpy as np
 
 from duecast.planner.bidding import Bidders, Lots, Market, settle
 from duecast.planner.kernel import Ints
+from duecast.planner.limits import UNLIMITED
 from duecast.planner.planner import Planner
 from duecast.planner.plans import ROUND, Plan, Promise, as_flags, in_order
 from duecast.planner.sifting import Sifted
 from duecast.planner.steiner import Graph
 from duecast.planner.timed_trees import NO_CELL
-from duecast.planner.timetable import UNLIMITED, Limit, Window
+from duecast.planner.timetable import Limit, Window
 
 MOST_WORK = 80_000_000
 """A quarter to half a second."""
@@ -57,7 +58,7 @@ def _is_small(planner: Planner, promise: Promise) -> bool:
 
 def _market(window: Window) -> Market:
     columns = slice(window.first - window.origin, window.end - window.origin)
-    limit = window.limit[:, columns].T.copy()
+    limit = window.limit[window.pattern, columns].T.copy()
     free = limit - window.booked[:, columns].T
     rent = np.linspace(1 + LATE_DISCOUNT, 1, len(limit))[:, None] * (limit < UNLIMITED)
     # A fault can leave a link overbooked. That is for the repair to settle: here chunks may only stay or leave.

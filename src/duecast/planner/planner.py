@@ -20,12 +20,13 @@ from duecast.planner.backbone import Backbone
 from duecast.planner.checker import capacity_problem, delivery_problem
 from duecast.planner.kernel import Bools, Floats, Ints
 from duecast.planner.lending import Lender
+from duecast.planner.limits import UNLIMITED
 from duecast.planner.plans import NO_PLAN, Plan, Promise, in_order
 from duecast.planner.prices import Prices
 from duecast.planner.rations import Allowance, Ration
 from duecast.planner.routing import Demand, Effort, Router
 from duecast.planner.sifting import Sifted, sift
-from duecast.planner.timetable import UNLIMITED, Limit, Timetable, Window
+from duecast.planner.timetable import Limit, Timetable, Window
 
 log = logging.getLogger(__name__)
 
@@ -61,6 +62,8 @@ class Planner:
         self.recent_searches = Ration(most=3, comes_back_s=3)
         """All long searches for newcomers, so that a burst of them cannot keep answers waiting."""
         self.allowance = Allowance()
+        self.hurried = False
+        """So many questions wait that each gets only a short search, with trees that are a little dearer."""
         self._now_s = now_s
         self.rejected_plans = 0
         """By the checker. Anything but zero is a fault in the search."""
@@ -108,6 +111,14 @@ class Planner:
             yield
         finally:
             self.allowance = outer
+
+    @contextmanager
+    def hurrying(self, hurried: bool) -> Iterator[None]:
+        self.hurried = hurried
+        try:
+            yield
+        finally:
+            self.hurried = False
 
     def keep(self, draft: Draft, limit: Limit = Limit.BOOKABLE) -> bool:
         for promise, before in draft.before.items():
@@ -183,7 +194,7 @@ class Planner:
             window,
             self.tolls(promise, hopeful=hopeful),
             self.prices,
-            effort,
+            effort._replace(polish=False) if self.hurried else effort,
             self.allowance,
         )
 

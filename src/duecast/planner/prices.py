@@ -61,5 +61,5 @@ def _backlog(timetable: Timetable, promises: Collection[Promise], first_round: i
         return np.zeros(timetable.links)
     end_round = max(first_round + 1, int(np.quantile([promise.end_round for promise in promises], 0.9)))
     cells = slice(timetable.links), slice(first_round - timetable.origin, end_round - timetable.origin)
-    shares: Floats = timetable.booked[cells].sum(axis=1) / np.maximum(1, timetable.bookable[cells].sum(axis=1))
+    shares: Floats = timetable.booked[cells].sum(axis=1) / np.maximum(1, timetable.bookable.sums(*cells))
     return shares.clip(0, 1)

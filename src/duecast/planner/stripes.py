@@ -27,16 +27,17 @@ def parents_in(graph: Graph, tree: Ints) -> Ints:
 def room_on(window: Window, tree: Ints, chunk_bytes: int) -> Ints:
     """How many chunks each link can take in each round. The links out of one site share its disk evenly."""
     room = np.empty((len(tree), window.end - window.first), np.int64)
-    limit, booked, offset = window.limit, window.booked, window.first - window.origin
+    limit, pattern, booked, offset = window.limit, window.pattern, window.booked, window.first - window.origin
     readers = window.rows[tree, 2]
     for index, link in enumerate(tree):
         writer, reader, siblings = window.rows[link, 1], readers[index], (readers == readers[index]).sum()
+        own, writing, reading = pattern[link], pattern[writer], pattern[reader]
         last_gap = chunks = 0
         for column in range(offset, offset + room.shape[1]):
-            gap = limit[link, column] - booked[link, column]
+            gap = limit[own, column] - booked[link, column]
             if writer != reader:  # they are the same row only if neither disk has a limit
-                gap = min(gap, limit[writer, column] - booked[writer, column])
-                gap = min(gap, (limit[reader, column] - booked[reader, column]) // siblings)
+                gap = min(gap, limit[writing, column] - booked[writer, column])
+                gap = min(gap, (limit[reading, column] - booked[reader, column]) // siblings)
             if gap != last_gap:  # most rounds are like the one before, and division is slow
                 last_gap, chunks = gap, max(0, gap // chunk_bytes)
             room[index, column - offset] = chunks

@@ -213,3 +213,15 @@ def test_a_landing_and_a_trouble_are_urgent_news_and_a_chunk_is_not() -> None:
     assert not story.core.has_urgent_news
     story.core.trouble("the store is full")
     assert story.core.has_urgent_news
+
+
+def test_a_loss_is_urgent_news_once_and_as_soon_as_it_is_sure() -> None:
+    story, urgent, measured = Story(), [], []
+    story.order(pull("x"))
+    for _ in range(48):
+        story.wait(0.125)
+        story.core.intake.inlets["x"].meter.piece(93_750, sent_s=0.0, now_s=story.now_s)  # 6 Mbit/s, from a long queue
+        urgent.append(story.core.has_urgent_news and story.core.has_news)
+        measured.append(bool(story.inventory().measured_bps))
+    assert sum(urgent) == 1
+    assert urgent.index(True) == measured.index(True)

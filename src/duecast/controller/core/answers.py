@@ -26,6 +26,7 @@ MOST_OFFERS = 256
 MOST_CELLS = 16_000_000
 """Links times rounds. A week of 1,000 sites would take gigabytes, and seconds to lay out while answers wait."""
 REPAIRING = "promises are being repaired after a fault, and they come first; ask again"
+NO_OFFER = "too many of your questions are waiting to look for an offer"
 
 
 class Ask(NamedTuple):
@@ -67,6 +68,8 @@ class Answers:
                 as_asked = ask.deadline_s is not None and promise.end_round == finish.end_round(ask.deadline_s)
                 return ask.deadline_s if ask.deadline_s and as_asked else finish.promised_s(promise.end_round)
             refusal = self._no_room(promise, ask.deadline_s or finish.promised_s(end_round), verdict.proof)
+        if planner.hurried:
+            return msgspec.structs.replace(refusal, reason=f"{refusal.reason}; {NO_OFFER}")
         return msgspec.structs.replace(refusal, offer=self._offer(promise, finish))
 
     @property

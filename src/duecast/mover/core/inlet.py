@@ -210,5 +210,9 @@ class Inlet:
             return 0
         if probed_bps is not None and self.probing:
             return probed_bps
+        return self.loss_bps(now_s)
+
+    def loss_bps(self, now_s: float) -> int | None:
+        """What the link carries, if that is surely less than its rate."""
         payload_bps = self.meter.payload_bps(LOSS * 8 * self.bytes_per_s, now_s)
         return None if payload_bps is None else round(payload_bps / self._settings.payload_share)

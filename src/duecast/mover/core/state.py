@@ -61,6 +61,8 @@ class MoverCore:
         self._changed: set[str] = set()
         self._troubles = Troubles()
         self._reports, self._new_rates = 0, False
+        self._slow: set[str] = set()
+        self._new_loss = False
         self._started_s = now_s
 
     def drain(self, now_s: float) -> list[Instruction]:
@@ -143,6 +145,8 @@ class MoverCore:
             return
         (self._schedule.update if woken else self._schedule.tick)(self.leader_s(now_s))
         self.intake.tick(self.leader_s(now_s), now_s)
+        slow = {name for name, inlet in self.intake.inlets.items() if inlet.loss_bps(now_s) is not None}
+        self._slow, self._new_loss = slow, self._new_loss or not slow <= self._slow
         for dataset in [dataset for dataset, again_s in self._land_again_s.items() if again_s <= now_s]:
             del self._land_again_s[dataset]
             self._land_if_whole(dataset)
@@ -197,13 +201,13 @@ class MoverCore:
 
     @property
     def has_news(self) -> bool:
-        return bool(self._changed) or self._troubles.has_unsent
+        return bool(self._changed) or self._troubles.has_unsent or self._new_loss
 
     @property
     def has_urgent_news(self) -> bool:
-        """Somebody waits for a landing, or for a new rate to be obeyed. Mere chunks only matter to the next replan."""
+        """Somebody waits for a landing, a loss, or a new rate to be obeyed. Mere chunks matter to the next replan."""
         landed = (self.stocks[each].landed for each in self._changed & self.stocks.keys())
-        return self._new_rates or self._troubles.has_unsent or any(landed)
+        return self._new_rates or self._new_loss or self._troubles.has_unsent or any(landed)
 
     def inventory(self, *, full: bool, free_bytes: int, date_s: float, now_s: float) -> Inventory:
         """Each must be sent. After any that may have been lost, send a full one."""
@@ -211,7 +215,7 @@ class MoverCore:
         holdings = {dataset: self._holding(dataset) for dataset in datasets}
         measured_bps, (first_trouble, troubles) = self._measurements(now_s), self._troubles.send(afresh=full)
         self._changed.clear()
-        self._reports, self._new_rates = self._reports + 1, False
+        self._reports, self._new_rates, self._new_loss = self._reports + 1, False, False
         obeying = self.obeying  # saved ones too, or all its chunks would count as lost for a moment after a restart
         head = self.site, self._boot, self._reports, full
         return Inventory(*head, holdings, free_bytes, date_s, obeying, measured_bps, troubles, (), first_trouble)
