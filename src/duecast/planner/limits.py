@@ -25,7 +25,8 @@ class Limits:
     ) -> None:
         self._settings, self._origin, self._rounds = settings, origin, rounds
         self._steady_rows: dict[int, Ints] = {}
-        self._shared = {steady: index for index, steady in enumerate({each for each in rates if len(each) == 1})}
+        steadies: set[Rates] = {each for each in rates if len(each) == 1}
+        self._shared = {steady: index for index, steady in enumerate(steadies)}
         unlimited = len(self._shared)
         self._first_own = unlimited + 1 + len(disk_bytes)
         self._own: dict[int, int] = {}
