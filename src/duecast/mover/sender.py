@@ -14,7 +14,7 @@ from aiohttp import WSMsgType, web
 from duecast.model.chunks import MAX_CHUNKS, Chunks, runs
 from duecast.model.errors import Invalid
 from duecast.mover import protocol
-from duecast.mover.core.pacer import Pacer
+from duecast.mover.core.pacer import Pacer, catch_up_s
 from duecast.mover.keeper import Keeper, on
 from duecast.mover.link import send_frame
 from duecast.mover.protocol import MANIFEST, Ask, Cancel, Filler, Have, Pace, Piece, Ping, Pong, Probe, Refusal, Watch
@@ -209,7 +209,8 @@ class Sender:
                 size_bytes = min(wanted_bytes, size_bytes + self._wire.spare_bytes(size_bytes + PIECE_FIELDS_BYTES))
                 slot_start_s = now_s - core.leader_s(now_s) % core.settings.slot_s
                 cost_bytes = self._cost_bytes(size_bytes)
-                wait_s = self._pacer.pay(cost_bytes, bytes_per_s, max(asked_s, slot_start_s), now_s, core.intake.lag_s)
+                back_s = catch_up_s(core.intake.lag_s, core.settings.chunk_bytes, core.nominal_bps[self._neighbour])
+                wait_s = self._pacer.pay(cost_bytes, bytes_per_s, max(asked_s, slot_start_s), now_s, back_s)
                 if not wait_s:
                     return size_bytes
                 await asyncio.sleep(min(wait_s, 2 * core.timing.piece_s))

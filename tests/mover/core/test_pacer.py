@@ -1,7 +1,7 @@
 from hypothesis import given
 from hypothesis import strategies as st
 
-from duecast.mover.core.pacer import Pacer, capacity_bytes
+from duecast.mover.core.pacer import Pacer, capacity_bytes, catch_up_s
 
 
 def send(lateness_s: list[float], until_s: float) -> list[float]:
@@ -23,6 +23,12 @@ def test_no_slot_is_ever_over_its_budget(lateness_s: list[float]) -> None:
 
 def test_late_timers_cost_no_more_than_the_end_of_a_slot() -> None:
     assert len(send([0.001, 0.03], 5)) >= 5 * 23
+
+
+def test_however_long_a_mover_lags_it_makes_up_for_no_more_than_a_chunk_at_once() -> None:
+    pacer, back_s = Pacer(), catch_up_s(lag_s=5.0, chunk_bytes=400, rate_bps=8000)
+    assert pacer.pay(40, 1000, 0.0, 0.0, back_s)
+    assert 400 <= sum(40 for _ in range(1000) if not pacer.pay(40, 1000, 0.0, 9.0, back_s)) <= 440
 
 
 def test_time_before_a_rate_took_hold_buys_nothing() -> None:

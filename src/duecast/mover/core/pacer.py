@@ -11,8 +11,13 @@ import math
 from duecast.model.orders import Rates, rate_at
 
 CATCH_UP_S = 0.1
-"""Time that was lost to a late timer or a slow read can be made up for this long, plus the mover's present lag."""
+"""Time that was lost to a late timer or a slow read can be made up for this long."""
 MOST_DEBT_S = 1.0
+
+
+def catch_up_s(lag_s: float, chunk_bytes: int, rate_bps: int) -> float:
+    """A mover that lags may make up for longer, but that is a burst above the rate, and so never more than a chunk."""
+    return max(CATCH_UP_S, min(CATCH_UP_S + lag_s, 8 * chunk_bytes / rate_bps))
 
 
 class Pacer:
@@ -20,14 +25,16 @@ class Pacer:
         self._paid_until_s = -math.inf
         self._bytes_per_s = 0.0
 
-    def pay(self, size_bytes: float, bytes_per_s: float, earliest_s: float, now_s: float, lag_s: float = 0.0) -> float:
+    def pay(
+        self, size_bytes: float, bytes_per_s: float, earliest_s: float, now_s: float, back_s: float = CATCH_UP_S
+    ) -> float:
         """Returns 0 if the piece may go now. If not, it pays nothing and returns how long to wait."""
         if bytes_per_s != self._bytes_per_s:
             self._bytes_per_s, self._paid_until_s = bytes_per_s, now_s
         if not bytes_per_s:
             return math.inf
         cost_s = size_bytes / bytes_per_s
-        ready_s = max(max(self._paid_until_s, earliest_s) + cost_s, now_s - CATCH_UP_S - lag_s)
+        ready_s = max(max(self._paid_until_s, earliest_s) + cost_s, now_s - back_s)
         if ready_s > now_s:
             return ready_s - now_s
         self._paid_until_s = ready_s
