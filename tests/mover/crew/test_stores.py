@@ -5,6 +5,7 @@ from collections.abc import Callable, Iterator
 from contextlib import ExitStack
 from pathlib import Path
 
+import psutil
 import pytest
 
 from duecast.model.errors import Conflict
@@ -94,6 +95,19 @@ def test_what_a_follower_placed_and_never_synced_is_salvaged_if_its_bytes_are_ri
     flip_bit(copy.folder / "segment-0", 0)
     assert (copy.hinted, copy.salvage(0b111), copy.stored.held) == (0b11, 0b10, 0b10)
     follower.confirm(0)
+
+
+def test_however_many_files_a_batch_of_chunks_lies_in_few_are_open_at_once(
+    site: Site, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr("duecast.mover.store.shared.MOST_UNSYNCED", 1)
+    *_, copy = site.lead()
+    for chunk in range(copy.dataset.chunks):
+        site.receive(copy, chunk)
+    copy.place(copy.dataset.whole)
+    assert sum(str(copy.folder.resolve()) in file.path for file in psutil.Process().open_files()) == 1
+    copy.confirm(copy.dataset.whole)
+    assert copy.land(1.0)
 
 
 @pytest.mark.parametrize("deed", ["land", "remove", "discard", "save orders"])

@@ -10,7 +10,7 @@ import pytest
 from duecast.model.chunks import span
 from duecast.model.errors import Conflict, Invalid
 from duecast.mover.listing import overhead_bytes
-from duecast.mover.store import index, parts, survey
+from duecast.mover.store import index, parts, survey, syncing
 from duecast.mover.store.disk import DiskStore, open_store
 from duecast.mover.store.files import delete_tree
 from duecast.mover.store.interface import BLOCK_BYTES, Copy, Damaged, Overtaken
@@ -170,6 +170,21 @@ def test_a_removal_in_the_middle_of_a_check_is_not_taken_for_damage(
         with pytest.raises(Overtaken):
             copy.verify(copy.stored.dataset.whole)
         assert copy.stored.held == copy.stored.dataset.whole  # which the record then gives as dropped
+
+
+def test_a_landing_syncs_each_of_its_own_files_rather_than_wait_for_all_that_others_have_written(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    tree, synced = awkward_tree(tmp_path / "tree", tiny_files=200), set[int]()
+    with open_store(tmp_path / "source", [tree]) as source, open_store(tmp_path / "target", []) as target:
+        original = source.publish(str(tree), None, CHUNK_BYTES)
+        copy = fill(target.create(original.manifest), original)
+        monkeypatch.setattr(syncing, "unwritten_bytes", lambda: 10**10)
+        monkeypatch.delattr(syncing, "sync_filesystem")
+        monkeypatch.setattr(os, "fsync", lambda file: synced.add(os.fstat(file).st_ino))
+        assert copy.land(1.0)
+    top = Path(copy.location)
+    assert synced >= {path.stat().st_ino for path in (top, *top.rglob("*")) if not path.is_symlink()}
 
 
 def test_a_crash_at_any_sync_leaves_a_whole_replica_or_none_and_loses_no_chunk(

@@ -5,17 +5,15 @@ simply be thrown away after a crash.
 """
 
 import os
-from collections.abc import Generator, Iterator, Sequence
+from collections.abc import Callable, Generator, Iterator, Sequence
 from contextlib import closing
 from pathlib import Path
 
 from duecast.mover.listing import Entry, Kind, read_listing
 from duecast.mover.manifest import Manifest
-from duecast.mover.store.files import FOLDER, opened, sync_filesystem, write_all
+from duecast.mover.store.files import FOLDER, opened, write_all
 from duecast.mover.store.interface import BLOCK_BYTES, Damaged
-
-FEW_FILES = 64
-"""Up to this many are synced one by one. For more, one sync of the whole filesystem is far quicker."""
+from duecast.mover.store.syncing import syncing
 
 
 def build_tree(top: Path, manifest: Manifest, parts: Sequence[Path]) -> None:
@@ -25,10 +23,8 @@ def build_tree(top: Path, manifest: Manifest, parts: Sequence[Path]) -> None:
     top.mkdir(0o700)
     with parts[-1].open("rb") as listing, closing(_blocks_of(packs)) as pack, opened(top, FOLDER) as top_folder:
         entries = read_listing(listing.read, manifest)
-        builder = _Builder(entries, iter(segments), pack, sync_each=manifest.files <= FEW_FILES)
-        builder.fill(top_folder)
-        if manifest.files > FEW_FILES:
-            sync_filesystem(top_folder)
+        with syncing(top_folder, manifest.files) as sync:
+            _Builder(entries, iter(segments), pack, sync).fill(top_folder)
 
 
 def _blocks_of(paths: Sequence[Path]) -> Generator[memoryview, None, None]:
@@ -40,9 +36,13 @@ def _blocks_of(paths: Sequence[Path]) -> Generator[memoryview, None, None]:
 
 class _Builder:
     def __init__(
-        self, entries: Iterator[Entry], segments: Iterator[Path], pack: Iterator[memoryview], *, sync_each: bool
+        self,
+        entries: Iterator[Entry],
+        segments: Iterator[Path],
+        pack: Iterator[memoryview],
+        sync: Callable[[int], None],
     ) -> None:
-        self._entries, self._segments, self._pack, self._sync_each = entries, segments, pack, sync_each
+        self._entries, self._segments, self._pack, self._sync = entries, segments, pack, sync
         self._next, self._block = next(entries, None), memoryview(b"")
 
     def _take(self) -> Entry:
@@ -90,5 +90,4 @@ class _Builder:
     def _finish(self, descriptor: int, entry: Entry) -> None:
         os.fchmod(descriptor, entry.mode)
         os.utime(descriptor, ns=(entry.mtime_ns, entry.mtime_ns))
-        if self._sync_each:
-            os.fsync(descriptor)
+        self._sync(descriptor)

@@ -32,6 +32,10 @@ if TYPE_CHECKING:
     from duecast.mover.store.buckets.shelf import Buckets
 
 
+MOST_UNSYNCED = 16
+"""Parts that are kept open. A chunk may lie in thousands."""
+
+
 @contextmanager
 def _unless_gone() -> Iterator[None]:
     try:
@@ -82,13 +86,21 @@ class SharedCopy(DiskCopy):
                         self._placed |= 1 << chunk
 
     def confirm(self, chunks: Chunks) -> None:
-        (placed, self._placed), (files, self._unsynced) = (self._placed, 0), (self._unsynced, {})
+        placed, self._placed = chunks & self._placed, 0
+        self._sync_parts()
+        if placed:
+            with _unless_gone():
+                self._mark([f"{chunk}{self._suffix}" for chunk in members(placed)])
+
+    def _sync_parts(self) -> None:
+        """Through the descriptors that wrote, since only those are sure to hear of a failure."""
+        files, self._unsynced = self._unsynced, {}
         try:
-            if chunks & placed:
-                for file in files.values():
-                    os.fdatasync(file)
-                with _unless_gone():
-                    self._mark([f"{chunk}{self._suffix}" for chunk in members(chunks & placed)])
+            for file in files.values():
+                os.fdatasync(file)
+        except OSError:
+            self._placed = 0
+            raise
         finally:
             for file in files.values():
                 os.close(file)
@@ -117,6 +129,8 @@ class SharedCopy(DiskCopy):
         for part, start, size_bytes in self._ranges(chunk):
             path = self._parts.path(part)
             if part not in self._unsynced:
+                if len(self._unsynced) >= MOST_UNSYNCED:
+                    self._sync_parts()
                 if not os.access(path, os.W_OK) and path.exists():
                     path.chmod(0o600)  # a landing that was cut short has made it read-only
                 self._unsynced[part] = os.open(path, os.O_WRONLY | os.O_CREAT | os.O_NOFOLLOW, 0o600)

@@ -17,9 +17,10 @@ from duecast.mover.listing import MAX_DEPTH, Entry, Kind, kept_mode
 from duecast.mover.manifest import HASH_BYTES, MAX_SEGMENTS, Manifest
 from duecast.mover.store.files import FILE, FOLDER, descend, opened, sync_filesystem
 from duecast.mover.store.interface import Damaged
-from duecast.mover.store.landing import FEW_FILES
 from duecast.mover.store.tree import FolderTree, Tree, is_as_listed, names_of
 
+FEW_FILES = 64
+"""Up to this many are synced one by one. For more, one sync of the whole file system is far quicker."""
 SEGMENT_BYTES = 1 << 18
 """A file of this size or more is written once, in place. Smaller ones are packed, and written again on landing."""
 
