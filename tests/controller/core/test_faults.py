@@ -175,6 +175,21 @@ def test_a_site_that_is_back_keeps_its_links_while_its_neighbours_catch_up() -> 
     assert ordered_rates(stage, "a", "b") == {0}
 
 
+@pytest.mark.parametrize(("site", "stale"), [("b", {"a": RATE_BPS // 4}), ("a", {"b": 0})])
+def test_what_either_end_measured_of_a_site_that_was_away_is_no_loss(site: str, stale: dict[str, int]) -> None:
+    stage = Stage("a-b b-c")
+    stage.silent = {"a"}
+    stage.wait(15)
+    stage.silent = set()
+    stage.wait(1)
+    stage.report(site, measured_bps=stale)
+    stage.wait(stage.settings.silence_s)
+    assert not stage.told("capacity_measured")
+    stage.report(site, measured_bps=stale)
+    stage.wait(0)
+    assert stage.told("capacity_measured")
+
+
 def test_the_operator_hears_when_neither_end_confirms_a_cut() -> None:
     stage = Stage("a-b b-c")
     stage.silent = {"a", "b"}

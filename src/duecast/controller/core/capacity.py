@@ -143,20 +143,21 @@ class Capacity:
         """Take in a mover's measurements, and return the links whose rate changed.
 
         None is for a site that is back: its links seemed dead while it was, which says nothing about them now.
-        Nor does a neighbour that has yet to notice, and still reports the silence.
+        For a moment neither end knows that. They report the silence, and then the least rate that pays for a probe.
         """
         backbone = self._backbone
         if measured_bps is None:
             self._back_s[site] = now_s
             return [link for link in backbone.links_at(site) if self._measure(link, None, now_s)]
         links = {backbone.link.get((neighbour, backbone.names[site])): bps for neighbour, bps in measured_bps.items()}
-        news = {link: bps for link, bps in links.items() if link is not None and self._is_news(link, bps, now_s)}
+        news = {link: bps for link, bps in links.items() if link is not None and self._is_news(link, now_s)}
         return [link for link, bps in news.items() if self._measure(link, bps, now_s)]
 
-    def _is_news(self, link: int, measured_bps: int, now_s: float) -> bool:
-        sender = self._backbone.tails[link]
-        just_back = now_s - self._back_s.get(sender, -math.inf) < self._planner.settings.silence_s
-        return sender not in self._planner.down and not (just_back and measured_bps == 0)
+    def _is_news(self, link: int, now_s: float) -> bool:
+        """A true loss is reported again and again, so none is missed."""
+        sender, receiver = self._backbone.tails[link], self._backbone.heads[link]
+        back_s = max(self._back_s.get(site, -math.inf) for site in (sender, receiver))
+        return sender not in self._planner.down and now_s - back_s >= self._planner.settings.silence_s
 
     def _measure(self, link: int, measured_bps: int | None, now_s: float) -> bool:
         rate_bps, full_bps = rate_at(self.rates[link], now_s), self.probe_bps(link, now_s)
