@@ -29,6 +29,7 @@ class Inbox:
         self._waiting_bytes = 0
         self._unsettled_bytes = 0  # whole chunks that `free_bytes` does not show yet
         self._unsettled_s: deque[float] = deque()  # when each of them arrived
+        self._committing = 0  # so many of them are being committed beside the writer
         self._paused_until_s = 0.0
         self._work, self._drained = asyncio.Event(), asyncio.Event()
 
@@ -93,7 +94,10 @@ class Inbox:
         commit_batch(verified, self._keeper.record, self._core.site, self._core.intake.pulse)
 
     async def _commit(self, verified: dict[Copy, list[Arrival]], ended: list[Arrival]) -> None:
+        self._committing = len(ended)
+        self._tell_room()
         await on(self._keeper.threads.commit, partial(self._commit_now, verified))
+        self._committing = 0
         self._settle_all(ended)
 
     def _settle_all(self, ended: list[Arrival]) -> None:
@@ -140,7 +144,8 @@ class Inbox:
     def _tell_room(self) -> None:
         intake, now_s, stall_s = self._core.intake, time.monotonic(), self._core.timing.stall_s
         intake.room_bytes = 0 if now_s < self._paused_until_s else self.free_bytes - self._unsettled_bytes
-        behind_s = now_s - self._unsettled_s[0] if self._unsettled_s else 0.0
-        intake.disk_behind = behind_s > stall_s / 2
-        if behind_s > 2 * stall_s:
+        # A large chunk takes long to commit. The store is behind only if the next has to wait for that.
+        arrived_s = self._unsettled_s
+        intake.disk_behind = len(arrived_s) > self._committing and now_s - arrived_s[self._committing] > stall_s / 2
+        if arrived_s and now_s - arrived_s[0] > 2 * stall_s:
             self._keeper.trouble("the store is too slow for what is arriving")

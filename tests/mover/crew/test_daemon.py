@@ -11,6 +11,7 @@ import pytest
 from aiohttp import ClientSession, WSServerHandshakeError
 
 from duecast.model.chunks import from_runs
+from duecast.model.orders import Duty, Fetch, Orders, Pull
 from duecast.mover.core.crew.messages import Hash, ToLead
 from duecast.mover.core.inlet import Inlet
 from duecast.mover.core.timing import Timing
@@ -271,11 +272,15 @@ async def test_a_mover_goes_on_receiving_while_the_store_takes_the_last_chunk(
     await rig.start("b", "c")
     dataset = await rig.publish_noise("c", 4 * CHUNK_BYTES)
     monkeypatch.setattr("duecast.mover.inbox.BLOCK_BYTES", 0)
-    await rig.order("b", dataset, "c", rate_bps=4 * 10**6)
     try:
-        await until(lambda: rig.crew("b")["b"].received_bytes >= 2 * CHUNK_BYTES, 10)
+        for chunks in 1, 2:
+            ahead = Pull("c", ((0.0, 4 * 10**6),), 0, (Fetch(dataset.id, 0, chunks, 2**40, False),))
+            await rig.send(Orders("b", 1, 0, 0.0, (ahead,), {}, (Duty(dataset),)))
+            await until(lambda least=chunks * CHUNK_BYTES: rig.crew("b")["b"].received_bytes >= least, 10)  # type: ignore[misc]
+            await asyncio.sleep(1)  # a store that is this far behind would hold up work ahead
     finally:
         free.set()
+    await rig.order("b", dataset, "c")
     await until(lambda: rig.landed("b", dataset))
 
 
