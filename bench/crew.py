@@ -100,7 +100,7 @@ async def measure(rig: Rig, movers: dict[str, Child]) -> Outcome:
 
 def run(folder: Path, count: int, files: int, chunk_bytes: int) -> Outcome:
     folder.mkdir()
-    rig = Rig(folder, "a-b", slot="10s", rate_bps=RATE_BPS, chunk_bytes=chunk_bytes, movers=dict.fromkeys("ab", count))
+    rig = Rig(folder, "a-b", slot="5m", rate_bps=RATE_BPS, chunk_bytes=chunk_bytes, movers=dict.fromkeys("ab", count))
     lay_out(rig.data, count * EACH_BYTES, files)
     places = zip(rig.cluster.mover_addresses, idlest_cores(), strict=False)
     movers = {name: Child(partial(work, rig, name, core), folder / "log") for name, core in places}
