@@ -7,7 +7,8 @@ from pathlib import Path
 
 import msgspec
 
-from checks.outside.record import Record
+from checks.outside.drills import run_drills
+from checks.outside.record import DRILLS, Record
 from checks.outside.run import PHASES, run_phase
 from checks.outside.verdict import print_verdict
 
@@ -16,7 +17,7 @@ def main() -> int:
     parser = argparse.ArgumentParser(prog="python -m checks.outside", description=__doc__)
     parser.add_argument("--minutes", type=float, default=2, help="of load in each phase; draining takes one more")
     parser.add_argument("--seed", type=int, default=1, help="fixes the draws, but not the timing")
-    parser.add_argument("--phase", choices=PHASES, nargs="+", default=list(PHASES))
+    parser.add_argument("--phase", choices=[*PHASES, DRILLS], nargs="+", default=[*PHASES, DRILLS])
     parser.add_argument("--folder", type=Path, help="for each phase's record and logs")
     parser.add_argument("--judge", type=Path, nargs="+", metavar="RECORD", help="only check earlier records again")
     options = parser.parse_args()
@@ -31,7 +32,7 @@ def main() -> int:
 def _check(phase: str, seed: int, seconds: float, top: Path) -> bool:
     folder = top / f"{phase}-{seed}"
     print(f"running in {folder}", flush=True)
-    record = run_phase(phase, seed, seconds, folder)
+    record = run_drills(seed, folder) if phase == DRILLS else run_phase(phase, seed, seconds, folder)
     (folder / "record.json").write_bytes(msgspec.json.encode(record))
     return print_verdict(record)
 

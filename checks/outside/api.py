@@ -4,26 +4,40 @@ import asyncio
 import itertools
 import json
 import random
+import socket
+import ssl
 import time
-from collections.abc import AsyncIterator, Coroutine
+from collections.abc import AsyncIterator, Coroutine, Mapping
+from pathlib import Path
+from typing import Any, NamedTuple
 
 import aiohttp
 
 from checks.outside.record import Ask, Call, Json, Record
-from duecast.config import Role
-from duecast.lab import Lab
 
 NO_ANSWER = (aiohttp.ClientError, OSError, TimeoutError)
 _INDEFINITE = (0, 202, 424, 429, 503)
 _CALL_S, _ASK_S, _NEXT_CONTROLLER_S = 12.0, 90.0, 1.0
 
 
-class Api:
-    def __init__(self, lab: Lab, session: aiohttp.ClientSession, record: Record, tasks: asyncio.TaskGroup) -> None:
-        self.session, self._record, self._tasks, self._tokens = session, record, tasks, lab.tokens
-        self.urls = {name: f"https://{entry.address}/v1" for name, entry in lab.cluster.controllers.items()}
+class Doors(NamedTuple):
+    """The ways into a cluster."""
 
-    def credentials(self, role: Role) -> dict[str, str]:
+    controllers: Mapping[str, str]
+    tokens: Mapping[str, str]
+    certificates: Path
+    member: str
+    mover: str
+    root: Path
+    """Of site `a`, like the mover."""
+
+
+class Api:
+    def __init__(self, doors: Doors, session: aiohttp.ClientSession, record: Record, tasks: asyncio.TaskGroup) -> None:
+        self.doors, self.session, self._record, self._tasks, self._tokens = doors, session, record, tasks, doors.tokens
+        self.urls = {name: f"https://{address}/v1" for name, address in doors.controllers.items()}
+
+    def credentials(self, role: str) -> dict[str, str]:
         return {"Authorization": f"Bearer {self._tokens[role]}"}
 
     def meanwhile(self, calls: Coroutine[None, None, object]) -> None:
@@ -45,6 +59,7 @@ class Api:
             answer = json.loads(text) if text.startswith("{") else {"text": text}
             answer.pop("hops", None)
             call.status, call.body = response.status, answer
+            call.clock = response.headers.get("Duecast-Clock", "")
         except NO_ANSWER as error:
             call.body = {"error": repr(error)}
         call.answered_s = time.time()
@@ -52,7 +67,7 @@ class Api:
         return call
 
     async def ask(
-        self, purpose: str, route: str, body: Json | None = None, key: str | None = None, role: Role = "submitter"
+        self, purpose: str, route: str, body: Json | None = None, key: str | None = None, role: str = "submitter"
     ) -> Ask:
         """Goes on to the next controller after a second of silence. Overtaken calls run on, and are recorded."""
         ask = Ask(purpose, route, key, body, time.time(), 0.0, 0, {})
@@ -70,9 +85,8 @@ class Api:
         self._record.asks.append(ask)
         return ask
 
-    async def events(self, controller: str) -> AsyncIterator[Json]:
+    async def events(self, controller: str, after: int = 0) -> AsyncIterator[Json]:
         """Resumes after every break, until it is cancelled."""
-        after = 0
         while True:
             url = f"{self.urls[controller]}/events/stream?after={after}"
             try:
@@ -85,3 +99,18 @@ class Api:
             except NO_ANSWER:
                 pass
             await asyncio.sleep(0.2)
+
+
+def open_session(doors: Doors) -> aiohttp.ClientSession:
+    trust = ssl.create_default_context(cafile=doors.certificates / "authority.crt")
+    connector = aiohttp.TCPConnector(ssl=trust, limit=0, socket_factory=_probing_socket)
+    return aiohttp.ClientSession(connector=connector, timeout=aiohttp.ClientTimeout())
+
+
+def _probing_socket(address: tuple[Any, ...]) -> socket.socket:
+    """A machine that loses its power closes no connection, so a stream would wait for it for ever."""
+    made = socket.socket(*address[:3])
+    made.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+    for option, value in (socket.TCP_KEEPIDLE, 1), (socket.TCP_KEEPINTVL, 1), (socket.TCP_KEEPCNT, 60):
+        made.setsockopt(socket.IPPROTO_TCP, option, value)
+    return made

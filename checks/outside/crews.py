@@ -9,11 +9,10 @@ from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
 
 from checks.outside.api import Api
-from checks.outside.record import CREWS, SILENCE_S, SOURCES, Fault, Record
+from checks.outside.record import CREWS, LEASES_S, SILENCE_S, SOURCES, Fault, Record
 from checks.outside.trees import write_sparse_tree
 from duecast.lab import Lab
 
-LEASE_S = 0.4 * SILENCE_S
 _STOP_S = 10.0
 
 
@@ -50,7 +49,7 @@ class Crews:
         """The site's movers are given time to be back at work before the next strike."""
         async with self._turns[site]:
             yield site
-            await asyncio.sleep(SILENCE_S + LEASE_S)
+            await asyncio.sleep(SILENCE_S + LEASES_S["crews"])
 
     async def _victims(self, site: str, dice: random.Random) -> dict[str, str]:
         """More often than not the lead, and at times all but one. With the state that each was last shown in."""
@@ -68,7 +67,9 @@ class Crews:
     async def _fail(self, name: str, state: str, dice: random.Random) -> None:
         """A third of the faults end just as the lease does, when two movers are most likely to disagree."""
         daemons, kind = self._lab.daemons, dice.choice(("leave", "kill", "freeze", "freeze"))
-        lasts_s = LEASE_S * dice.choice((dice.uniform(0.7, 1.4), dice.uniform(0.1, 4), dice.uniform(4, 9)))
+        lasts_s = LEASES_S[self._record.phase] * dice.choice(
+            (dice.uniform(0.7, 1.4), dice.uniform(0.1, 4), dice.uniform(4, 9))
+        )
         fault = Fault(kind, "nothing", [name], time.time(), detail=state)
         self._record.faults.append(fault)
         await asyncio.to_thread(

@@ -3,43 +3,35 @@
 import asyncio
 import random
 import time
-from collections.abc import AsyncIterator, Sequence
-from contextlib import asynccontextmanager, suppress
 from pathlib import Path
 
-from checks.outside.api import NO_ANSWER, Api
+from checks.outside.api import Api
 from checks.outside.crews import Crews
+from checks.outside.operators import Operator
 from checks.outside.record import (
     LEAF,
     LINKS,
     RATE_BPS,
     RELAYS,
     SINKS,
+    SKEW_S,
     SOURCES,
-    Fault,
+    WIRE_BPS,
     Harm,
-    Limit,
     Record,
 )
 from checks.outside.trees import flip_a_bit
-from checks.outside.users import rfc3339
 from duecast.lab import Lab
-
-WIRE_BPS = 2 * RATE_BPS
-"""Wires are faster than declared. Otherwise the kernel would keep the promise about capacity for Duecast."""
 
 _DAEMON_FAULTS = ("kill", "freeze", "isolate", "mute", "deafen")
 _REJOIN_S = 8.0
 
 
-class Faults:
+class Faults(Operator):
     def __init__(self, lab: Lab, api: Api, record: Record) -> None:
-        self._lab, self._api, self._record = lab, api, record
-        self._hurt: set[str] = set()
+        super().__init__(api, record)
+        self._lab = lab
         self.crews = Crews(lab, api, record)
-
-    async def pause(self, dice: random.Random) -> None:
-        await asyncio.sleep(dice.uniform(5, 15))
 
     async def controller(self, dice: random.Random) -> None:
         status = await self._api.ask("status", "GET /status")
@@ -112,33 +104,6 @@ class Faults:
                 links.reshape(a, b, WIRE_BPS)
                 await asyncio.sleep(1)
 
-    async def planned_change(self, dice: random.Random) -> None:
-        """Refused if it would break a promise, so it excuses nothing."""
-        a, b = dice.choice(LINKS)
-        if a + b in self._hurt:
-            return
-        rate_bps, start_s = dice.choice((0, 3, 6, 8)) * RATE_BPS // 10, time.time() + dice.uniform(2, 25)
-        end_s = start_s + dice.uniform(8, 25)
-        change = {"a": a, "b": b, "rate_bps": rate_bps, "start": rfc3339(start_s), "end": rfc3339(end_s)}
-        async with self._fault("planned change", "nothing", [a + b]):
-            answer = await self._api.ask("declare", "POST /capacity", change, f"plan.{start_s}", "admin")
-            if answer.body.get("applied"):
-                self._record.limits.append(Limit([a, b], rate_bps, max(start_s, answer.answered_s), end_s))
-                await asyncio.sleep(end_s - time.time())
-
-    async def declared_loss(self, dice: random.Random, *, leaf: bool = False) -> None:
-        a, b = tuple(LEAF[1]) if leaf else dice.choice(LINKS)
-        if a + b in self._hurt:
-            return
-        rate_bps, key = dice.choice((0, 6, 6)) * RATE_BPS // 10, f"loss.{dice.random()}"
-        async with self._fault("declared loss", "capacity", [a + b]):
-            change = {"a": a, "b": b, "rate_bps": rate_bps, "failure": True}
-            answer = await self._api.ask("declare", "POST /capacity", change, key, "admin")
-            await asyncio.sleep(dice.uniform(10, 25))
-            if answer.body.get("applied"):
-                self._record.limits.append(Limit([a, b], rate_bps, answer.answered_s, time.time(), failure=True))
-            await self._api.ask("declare", "POST /capacity", {"a": a, "b": b, "rate_bps": None}, f"{key}.end", "admin")
-
     async def bit_flip(self, dice: random.Random) -> None:
         """In a landed replica, or in what a site has received so far."""
         name = dice.choice(SOURCES + SINKS + RELAYS)
@@ -162,24 +127,6 @@ class Faults:
             await asyncio.sleep(0.05)
         return original
 
-    async def stampede(self, dice: random.Random) -> None:
-        """Impossible questions, 100 at a time, with a token that no other user has."""
-        question = {"source": "a", "destinations": list(SINKS), "size_bytes": 10**9, "within_s": 60}
-        until_s, headers = time.time() + 5, self._api.credentials("viewer")
-
-        async def pester(url: str) -> None:
-            while time.time() < until_s:
-                with suppress(*NO_ANSWER):
-                    async with (
-                        asyncio.timeout(10),
-                        self._api.session.post(url, json=question, headers=headers) as reply,
-                    ):
-                        await reply.read()
-                await asyncio.sleep(0.2)
-
-        async with self._fault("stampede", "nothing", []):
-            await asyncio.gather(*(pester(dice.choice(list(self._api.urls.values())) + "/quotes") for _ in range(100)))
-
     async def _daemon(self, kind: str, name: str, harm: Harm, lasts_s: float, dice: random.Random) -> None:
         daemons, links = self._lab.daemons, self._lab.links
         if name in self._hurt:
@@ -196,7 +143,7 @@ class Faults:
                 await asyncio.sleep(lasts_s)
                 await asyncio.to_thread(daemons.wake, name)
             elif kind == "skew":
-                await asyncio.to_thread(daemons.skew_clock, name, dice.choice((-240, 240)))
+                await asyncio.to_thread(daemons.skew_clock, name, dice.choice((-SKEW_S, SKEW_S)))
                 await asyncio.sleep(lasts_s + 5)
                 await asyncio.to_thread(daemons.skew_clock, name, 0)
             else:
@@ -208,12 +155,3 @@ class Faults:
                 fault.struck_s = time.time()
                 await asyncio.sleep(lasts_s / 2 if kind == "old" else lasts_s)
                 await asyncio.to_thread(daemons.start, name)
-
-    @asynccontextmanager
-    async def _fault(self, kind: str, harm: Harm, targets: Sequence[str]) -> AsyncIterator[Fault]:
-        fault = Fault(kind, harm, list(targets), time.time())
-        self._record.faults.append(fault)
-        self._hurt.update(targets)
-        yield fault
-        fault.end_s = time.time()
-        self._hurt.difference_update(targets)

@@ -6,12 +6,11 @@ from contextlib import suppress
 
 from checks.outside.api import NO_ANSWER, Api
 from checks.outside.record import Intrusion, Json, Record
-from duecast.lab import Lab
 
 
-async def intrude(lab: Lab, api: Api, record: Record) -> None:
-    root = lab.layout.root("a")
-    (root / "way-out").symlink_to(lab.layout.folder / "logs")
+async def intrude(api: Api, record: Record) -> None:
+    """`way-out` in the root of site `a` is a link to a folder outside it, which holds `a.log`."""
+    root = api.doors.root
     viewer, submitter = api.credentials("viewer"), api.credentials("submitter")
     attempts: list[tuple[str, str, Json | None, dict[str, str]]] = [
         ("no token", "GET /requests", None, {}),
@@ -34,20 +33,20 @@ async def intrude(lab: Lab, api: Api, record: Record) -> None:
                 if 0 < call.status < 424 and call.status != 202:
                     kept_out = (400, 403) if who.startswith("outside") else (401, 403)
                     record.intrusions.append(Intrusion(f"{who}: {route}: {call.status}", call.status not in kept_out))
-            await _try_the_daemons(lab, api, record)
+            await _try_the_daemons(api, record)
             await asyncio.sleep(3)
 
 
-async def _try_the_daemons(lab: Lab, api: Api, record: Record) -> None:
-    certificates = lab.cluster.certificates
+async def _try_the_daemons(api: Api, record: Record) -> None:
+    certificates = api.doors.certificates
     for identity in None, "site-g":
         context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
         context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
         if identity:
             context.load_cert_chain(certificates / f"{identity}.crt", certificates / f"{identity}.key")
         for address, path, body in (
-            (lab.cluster.sites["a"].address, "/v1/publish", {"site": "a", "path": "/nowhere"}),
-            (lab.cluster.ledger_addresses[0], "/v3/kv/range", {"key": "AA=="}),
+            (api.doors.mover, "/v1/publish", {"site": "a", "path": "/nowhere"}),
+            (api.doors.member, "/v3/kv/range", {"key": "AA=="}),
         ):
             got_in = False
             with suppress(*NO_ANSWER):

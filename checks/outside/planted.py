@@ -4,7 +4,7 @@ from collections.abc import Callable
 
 import msgspec
 
-from checks.outside.record import NEVER_S, RATE_BPS, Ask, Fault, Heard, Limit, Record, Stay
+from checks.outside.record import LINKS, NEVER_S, RATE_BPS, Ask, Fault, Heard, Limit, Record, Stay
 from checks.outside.rules import answers, copies, wires
 from checks.outside.rules.facts import Facts, Findings, sites
 
@@ -13,9 +13,8 @@ Plant = Callable[[Record, Ask], None]
 """Gets the record, and in it a yes that landed in time."""
 
 
-def catches(rule: Rule, plant: Plant, record: Record) -> bool:
-    """The copy has no faults, so that none excuses the violation."""
-    copy = msgspec.json.decode(msgspec.json.encode(record), type=Record)
+def catches(rule: Rule, plant: Plant, copy: Record) -> bool:
+    """Spoils the copy. It loses its faults, so that none excuses the violation."""
     copy.faults.clear()
     before = sum(map(bool, rule(facts := Facts(copy))))
     kept = (yes for yes in facts.accepted if copy.final.get(yes.body["id"], yes.body)["state"] == "complete")
@@ -109,7 +108,7 @@ def _unnoticed_loss(record: Record, yes: Ask) -> None:
 
 
 def _limit_ignored(record: Record, yes: Ask) -> None:
-    record.limits.append(Limit(["a", "r"], RATE_BPS // 10, yes.sent_s + 10, NEVER_S))
+    record.limits += [Limit(list(link), RATE_BPS // 10, yes.sent_s + 10, NEVER_S) for link in LINKS]
 
 
 RULES: dict[Rule, Plant] = {

@@ -26,15 +26,15 @@ def _share_lent_twice(record: Record, yes: Ask) -> None:
         sample.sent_bytes = {arc: count + extra_bytes * (arc < arc[::-1]) for arc, count in sample.sent_bytes.items()}
 
 
-def _fetched_again(record: Record, yes: Ask) -> None:
+def fetched_again(record: Record, yes: Ask) -> None:
     record.receipts.append(replace(record.receipts[0], at_s=record.receipts[0].at_s + 1e-3))
 
 
-def _fetched_in_secret(record: Record, yes: Ask) -> None:
+def fetched_in_secret(record: Record, yes: Ask) -> None:
     del record.receipts[::5]
 
 
-def _overwritten(record: Record, yes: Ask) -> None:
+def overwritten(record: Record, yes: Ask) -> None:
     record.last_looks.append(Look("planted", "e", None, yes.sent_s, yes.sent_s, "planted"))
 
 
@@ -43,7 +43,7 @@ def _misnamed(record: Record, yes: Ask) -> None:
     record.asks.append(replace(first, body={"dataset": first.body["dataset"] | {"id": "another"}}))
 
 
-def _needless_no(record: Record, yes: Ask) -> None:
+def needless_no(record: Record, yes: Ask) -> None:
     """Each request is made just small enough to fit, and its proof is left as it was."""
     for no in Facts(record).answered:
         if proof := (no.body["refusal"] or {}).get("proof"):
@@ -51,7 +51,7 @@ def _needless_no(record: Record, yes: Ask) -> None:
             no.body["dataset"]["size_bytes"] = proof["bookable_bytes"] - claimed_bytes - len(LINKS) * CHUNK_BYTES
 
 
-def _proved_by_a_failure(record: Record, yes: Ask) -> None:
+def proved_by_a_failure(record: Record, yes: Ask) -> None:
     record.limits += [Limit(list(link), 0, 0, NEVER_S, failure=True) for link in LINKS]
 
 
@@ -59,10 +59,10 @@ CREW_RULES: dict[Rule, Plant] = {
     crews.site_stays_up: _called_down,
     crews.status_is_true: _two_leads,
     crews.budget_is_shared: _share_lent_twice,
-    crews.fetched_once: _fetched_again,
-    crews.wires_agree: _fetched_in_secret,
-    crews.replicas_stay_right: _overwritten,
+    crews.fetched_once: fetched_again,
+    crews.wires_agree: fetched_in_secret,
+    crews.replicas_stay_right: overwritten,
     crews.publishing_survives: _misnamed,
-    proofs.proof_is_true: _needless_no,
-    proofs.proof_rests_on_no_fault: _proved_by_a_failure,
+    proofs.proof_is_true: needless_no,
+    proofs.proof_rests_on_no_fault: proved_by_a_failure,
 }

@@ -15,9 +15,18 @@ SOURCES, SINKS, RELAYS = tuple("abcd"), tuple("efg"), tuple("rs")
 LEAF = ("g", "rg")
 """A site with one link, and that link. No copy to anywhere else needs them."""
 CREWS = {"a": 3, "b": 2, "r": 2, "s": 3, "e": 3, "f": 2}
-"""How many movers these sites have in the phase `crews`."""
+"""How many movers these sites have in the phases `crews` and `leases`."""
+LEASES_S = {"crews": SLOT_S / 10, "leases": SLOT_S / 24}
+"""The phases with several movers, and when a third of their faults end: as a connection or a lease runs out."""
 SILENCE_S = SLOT_S / 4
 """After this a site counts as down."""
+WIRE_BPS = 2 * RATE_BPS
+"""Wires are faster than declared. Otherwise the kernel would keep the promise about capacity for Duecast."""
+SKEW_S = 240
+HOOKED = ("accepted", "at_risk", "will_miss", "on_track", "leader")
+"""The events that our webhook asks for."""
+DRILLS, APART = "drills", "apart"
+"""The phase that tries one statement at a time, and the one on separate machines."""
 NEVER_S = 1e18
 ENDED = ("refused", "complete", "complete_late", "cancelled")
 LANDED = ("complete", "complete_late")
@@ -33,6 +42,8 @@ class Call(Struct):
     answered_s: float
     status: int
     body: Json
+    clock: str = ""
+    """The header `Duecast-Clock`."""
 
 
 class Ask(Struct):
@@ -86,6 +97,8 @@ class Fault(Struct):
     """By when it was dead or frozen, or its disk was emptied or rolled back."""
     mended_s: float = NEVER_S
     """When we began to bring back one of a site's several movers."""
+    proof: str = ""
+    """On separate machines: what shows that it hit."""
 
 
 class Limit(Struct):
@@ -109,6 +122,30 @@ class Receipt(Struct):
     """Without what had come before, over any link."""
     at_s: float
     freed_s: float = NEVER_S
+
+
+class Holding(Struct):
+    """How many chunks of each dataset a mover found when it started, by its `--record`."""
+
+    site: str
+    at_s: float
+    chunks: dict[str, int]
+
+
+class Hook(Struct):
+    """A delivery to our webhook."""
+
+    event: Json
+    signed: bool
+    taken: bool
+
+
+class Drill(Struct):
+    """One statement of the documents, put to the test."""
+
+    claim: str
+    expected: object
+    observed: object
 
 
 class Sample(Struct):
@@ -136,6 +173,11 @@ class Record(Struct):
     """Just before we removed the replica."""
     stays: list[Stay] = []
     receipts: list[Receipt] = []
+    holdings: list[Holding] = []
+    hooks: list[Hook] = []
+    drills: list[Drill] = []
+    unconfirmed: list[str] = []
+    """Faults of the programme of which the evidence shows no trace."""
     faults: list[Fault] = []
     limits: list[Limit] = []
     samples: list[Sample] = []

@@ -2,26 +2,45 @@
 
 import asyncio
 import random
-import ssl
 import time
 from collections.abc import Callable, Coroutine
 from pathlib import Path
 
-import aiohttp
-
-from checks.outside.api import Api
-from checks.outside.faults import WIRE_BPS, Faults
+from checks.outside.api import Api, Doors, open_session
+from checks.outside.faults import Faults
 from checks.outside.intruder import intrude
-from checks.outside.record import CHUNK_BYTES, CREWS, LINKS, RATE_BPS, RELAYS, SINKS, SLOT_S, SOURCES, Record
-from checks.outside.users import Users
-from checks.outside.witness import Witness, read_receipts, stored_bytes
+from checks.outside.lab_users import LabUsers
+from checks.outside.receipts import add_receipts
+from checks.outside.record import (
+    CHUNK_BYTES,
+    CREWS,
+    LEASES_S,
+    LINKS,
+    RATE_BPS,
+    RELAYS,
+    SINKS,
+    SLOT_S,
+    SOURCES,
+    WIRE_BPS,
+    Record,
+)
+from checks.outside.trees import stored_bytes
+from checks.outside.users import last_look
+from checks.outside.witness import Witness
 from duecast.lab import Lab
+from duecast.lab.records import read_record
 from duecast.model.settings import Settings
 from duecast.model.topology import Link, Site, Topology
 
 Strike = Callable[[Faults, random.Random], Coroutine[None, None, None]]
 Lane = tuple[Strike, ...]
 """The faults of one lane follow each other. Lanes overlap."""
+
+TOPOLOGY = Topology(
+    tuple(Site(name, relay=name in RELAYS) for name in SOURCES + SINKS + RELAYS),
+    tuple(Link(a, b, RATE_BPS) for a, b in LINKS),
+)
+SETTINGS = Settings(slot_s=SLOT_S, chunk_bytes=CHUNK_BYTES)
 
 _PLANNED: list[Lane] = [(Faults.planned_change,)] * 2
 PHASES: dict[str, list[Lane]] = {
@@ -46,47 +65,59 @@ PHASES: dict[str, list[Lane]] = {
     ],
 }
 """The first three take no capacity away, so no miss is excusable. In `leaf` and `crews`, only one at the leaf is."""
+PHASES["leases"] = PHASES["crews"]
 
 
 def run_phase(phase: str, seed: int, seconds: float, folder: Path) -> Record:
-    sites = tuple(Site(name, relay=name in RELAYS) for name in SOURCES + SINKS + RELAYS)
-    topology = Topology(sites, tuple(Link(a, b, RATE_BPS) for a, b in LINKS))
-    record, movers = Record(phase, seed), CREWS if phase == "crews" else {}
-    with Lab(topology, Settings(slot_s=SLOT_S, chunk_bytes=CHUNK_BYTES), folder, movers=movers) as lab:
-        if lab.why_not_shaped:
-            raise SystemExit(f"this check needs the kernel's link counters: {lab.why_not_shaped}")
-        for a, b in LINKS:
-            lab.links.reshape(a, b, WIRE_BPS)
-        lab.start()
+    record, movers = Record(phase, seed), CREWS if phase in LEASES_S else {}
+    with Lab(TOPOLOGY, SETTINGS, folder, movers=movers) as lab:
+        start_on_fast_wires(lab)
         asyncio.run(_play(lab, record, time.time() + seconds))
         record.left_bytes = {relay: stored_bytes(lab.layout.store(relay)) for relay in RELAYS}
         record.crashed += lab.daemons.crashed()
-        if movers:
-            record.receipts = [receipt for site in lab.names.sites for receipt in read_receipts(lab, site)]
+        for site in lab.names.sites:
+            add_receipts(record, site, read_record(lab.layout.record(site)))
     return record
+
+
+def start_on_fast_wires(lab: Lab) -> None:
+    if lab.why_not_shaped:
+        raise SystemExit(f"this check needs the kernel's link counters: {lab.why_not_shaped}")
+    for a, b in LINKS:
+        lab.links.reshape(a, b, WIRE_BPS)
+    lab.start()
+
+
+def doors_of(lab: Lab) -> Doors:
+    cluster = lab.cluster
+    return Doors(
+        controllers={name: str(entry.address) for name, entry in cluster.controllers.items()},
+        tokens={str(role): token for role, token in lab.tokens.items()},
+        certificates=cluster.certificates,
+        member=str(cluster.ledger_addresses[0]),
+        mover=str(cluster.sites["a"].address),
+        root=lab.layout.root("a"),
+    )
 
 
 async def _play(lab: Lab, record: Record, until_s: float) -> None:
     def dice(purpose: object) -> random.Random:
         return random.Random(f"{record.phase} {record.seed} {purpose}")
 
-    trust = ssl.create_default_context(cafile=lab.cluster.certificates / "authority.crt")
-    connector, timeout = aiohttp.TCPConnector(ssl=trust, limit=0), aiohttp.ClientTimeout()
-    async with aiohttp.ClientSession(connector=connector, timeout=timeout) as session, asyncio.TaskGroup() as tasks:
-        api, witness = Api(lab, session, record, tasks), Witness(lab, record, tasks)
-        endless = [witness.follow_disks(), witness.follow_wires(), intrude(lab, api, record)]
+    doors = doors_of(lab)
+    (doors.root / "way-out").symlink_to(lab.layout.folder / "logs")
+    async with open_session(doors) as session, asyncio.TaskGroup() as tasks:
+        api, witness = Api(doors, session, record, tasks), Witness(lab, record, tasks)
+        endless = [witness.follow_disks(), witness.follow_wires(), intrude(api, record)]
         watchers = [tasks.create_task(job) for job in endless + [witness.follow_events(api, c) for c in api.urls]]
         faults = Faults(lab, api, record)
         if lab.names.crew:
             watchers.append(tasks.create_task(faults.crews.follow_status()))
         await asyncio.gather(
-            Users(lab, api, witness, record, until_s).run(dice("users")),
+            LabUsers(lab, api, witness, record, until_s).run(dice("users")),
             *(_strike(faults, lane, dice(n), until_s) for n, lane in enumerate(PHASES[record.phase])),
         )
-        await asyncio.sleep(2 * SLOT_S)
-        await _list_requests(api, record)
-        await api.ask("last status", "GET /status")
-        await api.ask("last timetable", "GET /timetable")
+        await last_look(api, record)
         for watcher in watchers:
             watcher.cancel()
 
@@ -96,11 +127,3 @@ async def _strike(faults: Faults, lane: Lane, dice: random.Random, until_s: floa
     while time.time() < until_s:
         await dice.choice(lane)(faults, random.Random(dice.random()))
         await asyncio.sleep(dice.uniform(3, 7))
-
-
-async def _list_requests(api: Api, record: Record) -> None:
-    query: str | None = ""
-    while query is not None:
-        page = (await api.ask("list", f"GET /requests{query}")).body
-        record.final |= {view["id"]: view for view in page.get("requests", ())}
-        query = f"?after={page['next']}" if page.get("next") else None

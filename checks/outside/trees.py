@@ -8,7 +8,7 @@ from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
 
-from checks.outside.record import CHUNK_BYTES
+from checks.outside.record import CHUNK_BYTES, Json
 
 Fingerprint = dict[str, str]
 
@@ -55,6 +55,14 @@ def difference(top: Path, original: Fingerprint) -> str:
     if not wrong:
         return ""
     return f"{len(wrong)} of {len(original)} entries differ; {wrong[0]!a} is {found.get(wrong[0], 'missing')[:20]}"
+
+
+def folder_name(dataset: Json) -> str:
+    return f"{dataset['name']}@{dataset['id'][:12]}"
+
+
+def stored_bytes(top: Path) -> int:
+    return sum(path.stat().st_size for path in top.rglob("*") if path.is_file())
 
 
 class Flip(NamedTuple):

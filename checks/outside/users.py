@@ -3,20 +3,16 @@
 import asyncio
 import itertools
 import random
-import shutil
 import time
+from collections.abc import Iterator
 from datetime import UTC, datetime
+from pathlib import Path
 
 from checks.outside.api import Api
-from checks.outside.record import ENDED, LANDED, SINKS, SOURCES, Fault, Json, Record
-from checks.outside.trees import flip_a_bit, write_tree
-from checks.outside.witness import Witness, folder_name
-from duecast.lab import Lab
+from checks.outside.record import ENDED, LANDED, SINKS, SLOT_S, SOURCES, Json, Record
 
-_HASHING_S = 1.0
+HASHING_S = 1.0
 """A replica is left alone this long, so that its removal cannot excuse a wrong hash."""
-_KEPT_S = 8.0
-"""Where sites have several movers, a replica is kept this long, for those that were frozen to wake."""
 _PATIENCE_S = 100.0
 """How long after the last arrival every accepted copy must have landed."""
 
@@ -25,42 +21,55 @@ def rfc3339(time_s: float) -> str:
     return datetime.fromtimestamp(time_s, UTC).isoformat()
 
 
+def arrivals(dice: random.Random) -> Iterator[tuple[str, random.Random, float]]:
+    """Each dataset's name, its own dice, and the seconds until the next."""
+    for number in itertools.count():
+        yield f"set-{number}", random.Random(dice.random()), dice.expovariate(dice.choice((0.6, 6.0)))
+
+
+def source_and_size(dice: random.Random) -> tuple[str, int]:
+    source = dice.choices(SOURCES, (5, 2, 1, 1))[0]
+    return source, int(dice.choice((3e3, 1e6, 6e6, 15e6, 15e6, 40e6)) * dice.uniform(0.3, 1)) + 1
+
+
 class Users:
-    def __init__(self, lab: Lab, api: Api, witness: Witness, record: Record, until_s: float) -> None:
-        self._lab, self._api, self._witness, self._record, self._until_s = lab, api, witness, record, until_s
+    """They reach no disk, and find their files at the sources. `LabUsers` write them, and look at the replicas."""
+
+    def __init__(self, api: Api, record: Record, until_s: float, roots: dict[str, Path]) -> None:
+        self._api, self._record, self._until_s, self._roots = api, record, until_s, roots
 
     async def run(self, dice: random.Random) -> None:
         async with asyncio.TaskGroup() as stories:
-            for number in itertools.count():
+            for name, own, gap_s in arrivals(dice):
                 if time.time() > self._until_s:
                     break
-                stories.create_task(self._story(f"set-{number}", random.Random(dice.random())))
-                await asyncio.sleep(dice.expovariate(dice.choice((0.6, 6.0))))
+                stories.create_task(self._story(name, own))
+                await asyncio.sleep(gap_s)
+
+    async def _publish(self, source: str, path: Path, size_bytes: int, dice: random.Random) -> Json | None:
+        body = {"site": source, "path": str(path), "name": path.name}
+        published = await self._api.ask("publish", "POST /datasets", body)
+        return published.body["dataset"] if published.status == 200 else None
+
+    def _told(self, view: Json) -> None:
+        pass
+
+    async def _before_removal(self, dataset: Json, holders: list[str], dice: random.Random) -> None:
+        pass
 
     async def _story(self, name: str, dice: random.Random) -> None:
         """One dataset: published, copied by several requests at once, removed, and sometimes wanted back."""
-        source = dice.choices(SOURCES, (5, 2, 1, 1))[0]
-        path = self._lab.layout.root(source) / name
-        size_bytes = int(dice.choice((3e3, 1e6, 6e6, 15e6, 15e6, 40e6)) * dice.uniform(0.3, 1)) + 1
-        original = await asyncio.to_thread(write_tree, path, size_bytes, dice)
-        published = await self._api.ask("publish", "POST /datasets", {"site": source, "path": str(path), "name": name})
-        if published.status != 200:
+        source, size_bytes = source_and_size(dice)
+        if not (dataset := await self._publish(source, self._roots[source] / name, size_bytes, dice)):
             return
-        dataset = published.body["dataset"]
-        self._witness.published(dataset, original)
         others = [site for site in SOURCES + SINKS if site != source]
         copies = [
             self._copy(f"{name}.{n}", dataset, dice.sample(others, dice.randint(1, 6)), n * dice.uniform(0, 8), own)
             for n, own in enumerate(random.Random(dice.random()) for _ in range(dice.choice((1, 1, 2, 3))))
         ]
         holders = sorted(set[str]().union(*await asyncio.gather(*copies)))
-        await asyncio.sleep(_HASHING_S)
-        if holders and self._record.phase == "storm" and dice.random() < 0.2:
-            await self._spoil_and_ask_again(f"{name}.spoilt", dataset, holders[0], dice)
-        if self._record.phase == "crews":
-            await asyncio.sleep(_KEPT_S)
-            for site in holders:
-                self._record.last_looks.append(await self._witness.look(dataset["id"], site))
+        await asyncio.sleep(HASHING_S)
+        await self._before_removal(dataset, holders, dice)
         for site in holders:
             await self._remove(f"{name}.remove.{site}", dataset, site)
         if holders and dice.random() < 0.4:
@@ -88,7 +97,7 @@ class Users:
         answer = await self._api.ask("submit", route, body, key)
         if answer.status != 200:
             return {}
-        self._witness.told(answer.body)
+        self._told(answer.body)
         self._api.meanwhile(self._ask_again(key, body, dice.uniform(0, 20)))
         return answer.body
 
@@ -108,27 +117,27 @@ class Users:
                 answer = await self._api.ask("get", f"GET /requests/{view['id']}")
             if answer.status == 200:
                 view = answer.body
-                self._witness.told(view)
+                self._told(view)
             if meddles and _landed(view) and view["state"] == "active":
                 meddles = False
                 await self._remove(f"{key}.meddle", view["dataset"], min(_landed(view)))
             await asyncio.sleep(0.7)
         return _landed(view)
 
-    async def _spoil_and_ask_again(self, key: str, dataset: Json, site: str, dice: random.Random) -> None:
-        replica = self._lab.layout.replicas(site) / folder_name(dataset)
-        self._record.faults.append(
-            Fault("spoilt replica", "capacity", [site], time.time(), time.time(), ascii(replica))
-        )
-        if dice.random() < 0.5:
-            flip_a_bit(replica, dice)
-        else:
-            shutil.rmtree(replica, ignore_errors=True)
-        await self._copy(key, dataset, [site], dice.uniform(1, 12), dice)
-        await asyncio.sleep(_HASHING_S)
-
     async def _remove(self, key: str, dataset: Json, site: str) -> None:
         await self._api.ask("remove", f"DELETE /datasets/{dataset['id']}/replicas/{site}", None, key, "admin")
+
+
+async def last_look(api: Api, record: Record) -> None:
+    """Once all has healed."""
+    await asyncio.sleep(2 * SLOT_S)
+    query: str | None = ""
+    while query is not None:
+        page = (await api.ask("list", f"GET /requests{query}")).body
+        record.final |= {view["id"]: view for view in page.get("requests", ())}
+        query = f"?after={page['next']}" if page.get("next") else None
+    await api.ask("last status", "GET /status")
+    await api.ask("last timetable", "GET /timetable")
 
 
 def _landed(view: Json) -> set[str]:

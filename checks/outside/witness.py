@@ -3,13 +3,13 @@
 import asyncio
 import os
 import time
-from pathlib import Path
 
 from checks.outside.api import Api
-from checks.outside.record import LANDED, NEVER_S, SINKS, SOURCES, Heard, Json, Look, Receipt, Record, Sample, Stay
-from checks.outside.trees import Fingerprint, difference
+from checks.outside.record import LANDED, SINKS, SOURCES, Heard, Json, Look, Record, Sample, Stay
+from checks.outside.trees import Fingerprint, difference, folder_name
 from duecast.lab import Lab
-from duecast.lab.records import read_record
+
+_READING_S = 0.05
 
 
 class Witness:
@@ -58,6 +58,13 @@ class Witness:
             await asyncio.sleep(0.25)
 
     def _sample(self) -> Sample:
+        """A slow reading cannot be dated, so it is taken again."""
+        readings = [self._read_counters()]
+        while readings[-1].took_s > _READING_S and len(readings) < 5:
+            readings.append(self._read_counters())
+        return min(readings, key=lambda sample: sample.took_s)
+
+    def _read_counters(self) -> Sample:
         began_s, counters, at_s = time.time(), self._lab.links.sent_bytes(), time.time()
         return Sample(at_s, os.getloadavg()[0], {a + b: count for (a, b), count in counters.items()}, at_s - began_s)
 
@@ -81,30 +88,3 @@ class Witness:
         start_s = time.time()
         found = await asyncio.to_thread(difference, self._lab.layout.replicas(site) / folder, original)
         return Look(dataset, site, request, start_s, time.time(), found)
-
-
-def read_receipts(lab: Lab, site: str) -> list[Receipt]:
-    """A dataset that a new lead finds gone was freed by the old one. Chunks that it finds gone were not."""
-    receipts: list[Receipt] = []
-    for line in read_record(lab.layout.record(site)):
-        if line["event"] == "transfer":
-            size_bytes = line["bytes"] - line["resumed_bytes"]
-            receipts.append(Receipt(site, line["from"], line["dataset"], line["chunk"], size_bytes, line["t"]))
-        elif line["event"] in ("dropped", "holds"):
-            for each in (each for each in receipts if each.freed_s == NEVER_S and _frees(line, each)):
-                each.freed_s = line["t"]
-    return receipts
-
-
-def _frees(line: Json, receipt: Receipt) -> bool:
-    if line["event"] == "holds":
-        return receipt.dataset not in line["datasets"]
-    return receipt.dataset == line["dataset"] and any(first <= receipt.chunk < end for first, end in line["chunks"])
-
-
-def folder_name(dataset: Json) -> str:
-    return f"{dataset['name']}@{dataset['id'][:12]}"
-
-
-def stored_bytes(top: Path) -> int:
-    return sum(path.stat().st_size for path in top.rglob("*") if path.is_file())

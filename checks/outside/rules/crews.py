@@ -1,9 +1,10 @@
 """What docs/several-movers.md promises beyond the five promises."""
 
-from collections import Counter, defaultdict
+from collections import Counter
 from itertools import pairwise
 
 from checks.outside.record import CHUNK_BYTES, RATE_BPS, SILENCE_S, SLOT_S, Ask
+from checks.outside.rules.disks import fetched_twice, receipts_in_pairs
 from checks.outside.rules.facts import Facts, Findings
 from checks.outside.rules.wires import ACKNOWLEDGEMENTS, declared_bytes, sent
 
@@ -52,21 +53,8 @@ def budget_is_shared(facts: Facts) -> Findings:
 
 def fetched_once(facts: Facts) -> Findings:
     """No site fetches a verified chunk again, unless it freed it when no promise wanted it there"""
-    wanted = defaultdict(list)
-    for yes, site, landed_s in facts.promises():
-        wanted[yes.body["dataset"]["id"], site].append((yes.answered_s, min(landed_s, facts.cancelled_s(yes))))
-    for (dataset, site), receipts in facts.receipts.items():
-        for first, second in pairwise(sorted(receipts, key=lambda receipt: (receipt.chunk, receipt.at_s))):
-            kept = any(
-                since_s < first.freed_s < until_s for since_s, until_s in wanted[dataset, site] if since_s < first.at_s
-            )
-            twice = first.chunk == second.chunk and (kept or first.freed_s > second.at_s)
-            times = f"{facts.when(first.at_s)} and {facts.when(second.at_s)}"
-            yield (
-                f"{site} got chunk {first.chunk} of {dataset[:12]} at {times} {facts.context(first.at_s, second.at_s)}"
-                if twice
-                else None
-            )
+    for first, second, twice in receipts_in_pairs(facts):
+        yield fetched_twice(facts, first, second) if twice else None
 
 
 def wires_agree(facts: Facts) -> Findings:

@@ -22,6 +22,13 @@ class Facts:
         """As first heard, on any stream."""
         for heard in record.heard:
             self.events.setdefault(heard.event["number"], heard)
+        self._events_of: dict[str | None, list[Heard]] = defaultdict(list)
+        for number in sorted(self.events):
+            self._events_of[self.events[number].event.get("request")].append(self.events[number])
+        self.asks: dict[str, list[Ask]] = defaultdict(list)
+        """By method and path, without an intruder's."""
+        for ask in (ask for ask in record.asks if ask.purpose != "intrude"):
+            self.asks[ask.path].append(ask)
         self.receipts: dict[tuple[str, str], list[Receipt]] = defaultdict(list)
         """By dataset and site."""
         for receipt in record.receipts:
@@ -66,12 +73,22 @@ class Facts:
                 yield yes, site, min((stay.absent_s for stay in stays if stay.site == site), default=NEVER_S)
 
     def cancelled_s(self, yes: Ask) -> float:
-        cancels = [ask for ask in self.record.asks if ask.path == f"POST /requests/{yes.body['id']}/cancel"]
+        cancels = self.asks[f"POST /requests/{yes.body['id']}/cancel"]
         return min((ask.sent_s for ask in cancels), default=NEVER_S)
 
     def events_of(self, request: str, *kinds: str) -> list[Heard]:
-        ordered = (self.events[number] for number in sorted(self.events))
-        return [heard for heard in ordered if heard.event.get("request") == request and heard.event["kind"] in kinds]
+        return [heard for heard in self._events_of[request] if heard.event["kind"] in kinds]
+
+    def removals(self, dataset: str, site: str) -> list[Ask]:
+        return [ask for ask in self.asks[f"DELETE /datasets/{dataset}/replicas/{site}"] if ask.status != 409]
+
+    def spoilt(self, dataset: str, site: str, start_s: float, end_s: float) -> bool:
+        """We swapped the site's disk in that time, or had damaged the dataset there before its end."""
+        return any(
+            dataset[:12] in fault.detail or (fault.kind in ("empty", "old") and fault.end_s >= start_s)
+            for fault in self.faults(0, end_s, "capacity")
+            if site in fault.targets
+        )
 
 
 def sites(view: Json) -> dict[str, str]:

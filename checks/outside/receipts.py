@@ -1,0 +1,40 @@
+"""What the movers' `--record` says. The kernel's counters show whether it leaves anything out."""
+
+from collections import defaultdict
+from collections.abc import Iterable, Iterator
+
+from checks.outside.record import SKEW_S, Holding, Json, Receipt, Record
+
+
+def add_receipts(record: Record, site: str, lines: Iterable[Json]) -> None:
+    """A dataset that a new lead finds gone was freed by the old one. Chunks that it finds gone were not."""
+    held: dict[str, list[Receipt]] = defaultdict(list)
+    for line in _on_the_right_date(lines):
+        if line["event"] == "transfer":
+            size_bytes = line["bytes"] - line["resumed_bytes"]
+            record.receipts.append(Receipt(site, line["from"], line["dataset"], line["chunk"], size_bytes, line["t"]))
+            held[line["dataset"]].append(record.receipts[-1])
+        elif line["event"] in ("dropped", "holds"):
+            for dataset in [line["dataset"]] if line["event"] == "dropped" else list(held):
+                for each in (each for each in held[dataset] if _frees(line, each)):
+                    each.freed_s = line["t"]
+                held[dataset] = [each for each in held[dataset] if not _frees(line, each)]
+        if line["event"] == "holds":
+            chunks = {dataset: sum(end - first for first, end in runs) for dataset, runs in line["datasets"].items()}
+            record.holdings.append(Holding(site, line["t"], chunks))
+
+
+def _on_the_right_date(lines: Iterable[Json]) -> Iterator[Json]:
+    """A mover writes in every slot, so a jump of minutes from one line to the next is the wrong date that we set."""
+    before_s = None
+    for line in lines:
+        if before_s:
+            line["t"] -= round((line["t"] - before_s) / SKEW_S) * SKEW_S
+        before_s = line["t"]
+        yield line
+
+
+def _frees(line: Json, receipt: Receipt) -> bool:
+    if line["event"] == "holds":
+        return receipt.dataset not in line["datasets"]
+    return receipt.dataset == line["dataset"] and any(first <= receipt.chunk < end for first, end in line["chunks"])
