@@ -80,7 +80,8 @@ class Intake:
         inlet.meter.piece(size_bytes, sent_s, now_s)
         if (claim := inlet.claims.get(serial)) is None:
             return None
-        if self.pulse.paused_since(claim.asked_s, now_s):
+        too_late = self.pulse.lapsed_since(claim.asked_s, now_s + self._timing.beat_s)  # to be placed within its grant
+        if self.pulse.paused_since(claim.asked_s, now_s) or (too_late and claim.chunk != MANIFEST):
             self._cancel(claim)
             return None
         end = claim.offset + size_bytes

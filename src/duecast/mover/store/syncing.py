@@ -7,15 +7,14 @@ waits only for its turn at the disk, so many of those go at once.
 import math
 import os
 import re
-from collections import deque
 from collections.abc import Callable, Iterator
-from concurrent.futures import Future, ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import contextmanager
 from pathlib import Path
 
 from duecast.mover.store.files import sync_filesystem
 
-AT_ONCE = 64
+BATCH, THREADS = 64, 32
 FILE_BYTES = 256_000
 """A busy disk writes about this much in the time that syncing one more file takes."""
 
@@ -32,25 +31,37 @@ def unwritten_bytes() -> float:
 @contextmanager
 def syncing(top: int, files: int) -> Iterator[Callable[[int], None]]:
     """Yields what to call with each file or folder below `top` that is finished. All are durable when it ends."""
-    if files > AT_ONCE and unwritten_bytes() < files * FILE_BYTES:
+    if files > BATCH and unwritten_bytes() < files * FILE_BYTES:
         yield lambda _: None
         sync_filesystem(top)
         return
-    waiting: deque[Future[None]] = deque()
+    batch: list[int] = []
 
-    def begin(descriptor: int) -> None:
-        if len(waiting) >= AT_ONCE:
-            waiting.popleft().result()
-        waiting.append(pool.submit(_sync_and_close, os.dup(descriptor)))
+    def flush() -> None:
+        """The caller waits meanwhile. If it went on, it would spend most of its time contending for the interpreter."""
+        runs = [pool.submit(_sync_each, batch[first::THREADS]) for first in range(min(THREADS, len(batch)))]
+        wait(runs)
+        close()
+        for run in runs:
+            run.result()
 
-    with ThreadPoolExecutor(AT_ONCE, "sync") as pool:
-        yield begin
-        for each in waiting:
-            each.result()
+    def close() -> None:
+        while batch:
+            os.close(batch.pop())
+
+    def add(descriptor: int) -> None:
+        batch.append(os.dup(descriptor))
+        if len(batch) >= BATCH:
+            flush()
+
+    with ThreadPoolExecutor(THREADS, "sync") as pool:
+        try:
+            yield add
+            flush()
+        finally:
+            close()
 
 
-def _sync_and_close(descriptor: int) -> None:
-    try:
+def _sync_each(descriptors: list[int]) -> None:
+    for descriptor in descriptors:
         os.fsync(descriptor)
-    finally:
-        os.close(descriptor)

@@ -149,3 +149,16 @@ def test_a_mover_whose_write_never_ends_loses_the_chunk_all_the_same() -> None:
     assert (crew.others, crew.lead.dealer.returned) == (0, {})
     crew.wait(3, busy=3 << 50)
     assert crew.lead.dealer.returned[DATA.id] & 3 << 50 == 3 << 50
+
+
+def test_a_follower_finishes_no_chunk_so_near_the_end_of_its_grant_that_another_would_fetch_it_too() -> None:
+    core = FollowerCore("here", "other", "boot", {"x": RATE_BPS}, SETTINGS, 0.0)
+    core.intake.room_bytes = 10**12
+    core.follow(ORDERS, 0.0)
+    core.holds(Stored(DATA))
+    core.intake.connected("x", 0.0)
+    core.intake.offered("x", OFFER, 0.0)
+    core.obey(Grant(1, 0.4, 0.0, ("here", "other"), {"x": 1}, {}, {DATA.id: ((7, 9),)}), 0.0)
+    core.drain(0.0)
+    assert core.intake.piece("x", 0, CHUNK_BYTES, last=True, sent_s=0.2, now_s=0.2)
+    assert not core.intake.piece("x", 1, CHUNK_BYTES, last=True, sent_s=0.39, now_s=0.39)
