@@ -1,5 +1,7 @@
 """Naming the fault behind a damaged promise."""
 
+from collections import defaultdict
+
 import numpy as np
 
 from duecast.model.orders import rate_at
@@ -14,8 +16,12 @@ CROWDED_OUT = "repairs of other promises took the reserve"
 
 def fault_on(planner: Planner, bookings: Ints) -> str | None:
     """The first known fault that these bookings run into."""
+    return next(iter(_faults(planner, bookings).values()), None)
+
+
+def _faults(planner: Planner, bookings: Ints) -> dict[int, str]:
     firsts = dict(bookings[::-1, : ROUND + 1].tolist())
-    return next(filter(None, (fault_at(planner, link, round_) for link, round_ in firsts.items())), None)
+    return {link: fault for link, round_ in firsts.items() if (fault := fault_at(planner, link, round_))}
 
 
 def fault_at(planner: Planner, link: int, round_: int) -> str | None:
@@ -30,14 +36,48 @@ def fault_at(planner: Planner, link: int, round_: int) -> str | None:
     return None
 
 
-def why_short(planner: Planner, promise: Promise, wanted: frozenset[int], short: frozenset[int]) -> str:
-    """Why a plan no longer reaches the sites `short`: work that is overdue, or chunks that are gone."""
-    backbone, holdings = planner.backbone, planner.holdings[promise.dataset.id]
+def blame_hit(planner: Planner, promise: Promise, hit: Ints) -> None:
+    """These bookings cannot stand. Where no fault lies on them, an earlier cause says more than the crowding."""
+    promise.cause = fault_on(planner, hit) or promise.cause or CROWDED_OUT
+    crowded = _downstream(planner, promise, dict.fromkeys(hit[:, LINK].tolist(), CROWDED_OUT))
+    promise.causes = crowded | promise.causes | _downstream(planner, promise, _faults(planner, hit))
+
+
+def blame_shortfall(planner: Planner, promise: Promise, wanted: frozenset[int]) -> None:
+    """Its plan no longer reaches all of `wanted`: work is overdue, or chunks are gone."""
     possible = planner.sift(promise, promise.plan.bookings, wanted)
-    if not possible.short:
-        overdue = possible.bookings[possible.bookings[:, ROUND] < planner.now_round]
-        return fault_on(planner, overdue) or f"link {backbone.describe(overdue[0, LINK])} fell behind its orders"
-    expected = dict(holdings)
+    overdue = possible.bookings[possible.bookings[:, ROUND] < planner.now_round]
+    behind = {link: _fell_behind(planner, link) for link in dict.fromkeys(overdue[:, LINK].tolist())}
+    faults = _faults(planner, overdue)
+    promise.causes |= _downstream(planner, promise, behind) | _downstream(planner, promise, faults)
+    if possible.short:
+        promise.cause = _who_lost_chunks(planner, promise, possible.short)
+        promise.causes |= dict.fromkeys(possible.short & wanted, promise.cause)
+    else:
+        promise.cause = next(iter((faults or behind).values()))
+
+
+def _downstream(planner: Planner, promise: Promise, causes: dict[int, str]) -> dict[int, str]:
+    """Gives each destination the cause of the first of these links that the plan leads from to there."""
+    backbone, onward = planner.backbone, defaultdict[int, list[int]](list)
+    for link in promise.plan.routes:
+        onward[backbone.tails[link]].append(backbone.heads[link])
+    reached: dict[int, str] = {}
+    for link, cause in causes.items():
+        sites = [backbone.heads[link]]
+        while sites:
+            if (site := sites.pop()) not in reached:
+                reached[site] = cause
+                sites += onward[site]
+    return {site: cause for site, cause in reached.items() if site in promise.plan.served}
+
+
+def _fell_behind(planner: Planner, link: int) -> str:
+    return f"link {planner.backbone.describe(link)} fell behind its orders"
+
+
+def _who_lost_chunks(planner: Planner, promise: Promise, short: frozenset[int]) -> str:
+    backbone, expected = planner.backbone, dict(planner.holdings[promise.dataset.id])
     for link, chunks in promise.plan.routes.items():
         expected[backbone.heads[link]] = expected.get(backbone.heads[link], 0) | chunks
     senders = ((backbone.tails[link], chunks) for link, chunks in promise.plan.routes.items())
@@ -46,14 +86,14 @@ def why_short(planner: Planner, promise: Promise, wanted: frozenset[int], short:
 
 
 def why_not_landed(planner: Planner, promise: Promise, site: int) -> str:
-    """For a destination that still has a plan when its time is almost up."""
+    """For a destination whose time is almost up."""
     name, left = planner.backbone.names[site], planner.sift(promise, promise.plan.bookings, frozenset([site]))
     if site in planner.down:
         return f"site {name} is down"
     if len(left.bookings):
-        behind = f"link {planner.backbone.describe(left.bookings[0, LINK])} fell behind its orders"
-        return fault_on(planner, left.bookings) or promise.cause or behind
-    return promise.cause if left.short and promise.cause else f"site {name} has not put the files in place"
+        earlier = promise.causes.get(site)
+        return fault_on(planner, left.bookings) or earlier or _fell_behind(planner, left.bookings[0, LINK])
+    return (left.short and promise.cause_at(site)) or f"site {name} has not put the files in place"
 
 
 def behind_crowding(planner: Planner, site: int) -> str:

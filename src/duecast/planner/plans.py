@@ -6,7 +6,7 @@ and are not kept.
 """
 
 from collections.abc import Iterable, Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import cached_property
 from typing import TypeAlias
 
@@ -65,6 +65,11 @@ class Promise:
     """The last fault that damaged the plan."""
     reviewed_round: int = 0
     """When its trees were last chosen."""
+    causes: dict[int, str] = field(default_factory=dict)
+    """For each destination, the last fault on the way there. `cause` may concern only some other."""
+
+    def cause_at(self, site: int) -> str:
+        return self.causes.get(site, self.cause)
 
     @property
     def given_up(self) -> frozenset[int]:

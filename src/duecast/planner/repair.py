@@ -22,7 +22,7 @@ from typing import NamedTuple
 import numpy as np
 
 from duecast.planner.admission import fewer
-from duecast.planner.causes import CROWDED_OUT, fault_on, why_short
+from duecast.planner.causes import blame_hit, blame_shortfall
 from duecast.planner.kernel import Bools
 from duecast.planner.making_room import book_making_room
 from duecast.planner.planner import Planner
@@ -70,7 +70,7 @@ def release(planner: Planner, datasets: set[str], unordered: Container[Promise] 
         if sifted.short and promise in unordered:
             promise.cause = "the leader changed before its orders were sure to be out"
         elif sifted.short:
-            promise.cause = why_short(planner, promise, wanted, sifted.short)
+            blame_shortfall(planner, promise, wanted)
         if wanted - sifted.short != promise.plan.served or not np.array_equal(sifted.bookings, bookings):
             with planner.draft() as draft:
                 planner.set_plan(promise, Plan(sifted.bookings, wanted - sifted.short))
@@ -113,7 +113,7 @@ def find_damaged(planner: Planner) -> list[Promise]:
     damaged = dict.fromkeys(promise for promise in planner.promises.values() if promise.given_up)
     for promise in crossing(planner, suspect):
         if len(hit := promise.plan.bookings[_hit(planner, promise, MILDEST)]):
-            promise.cause = fault_on(planner, hit) or promise.cause or CROWDED_OUT
+            blame_hit(planner, promise, hit)
             damaged[promise] = None
     return list(damaged)
 

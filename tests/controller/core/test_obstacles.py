@@ -4,7 +4,7 @@ import pytest
 
 from duecast.model.api import RequestView
 from duecast.model.chunks import span
-from tests.controller.core.stage import Stage
+from tests.controller.core.stage import RATE_BPS, Stage
 
 SPOILT = "site a lost chunks that it had verified, and no other site is known to hold them"
 
@@ -95,3 +95,20 @@ def test_a_site_that_is_back_is_not_called_down() -> None:
     stage.silent = set()
     stage.wait(1)
     assert shown(stage, view) == ("site b was down", True)
+
+
+@pytest.mark.parametrize("fails_over", [False, True])
+def test_a_destination_is_not_blamed_on_a_fault_that_lies_only_on_the_way_to_another(fails_over: bool) -> None:
+    stage = Stage("a-b b-c a-d")
+    view = stage.promise("a", "c d", 400, 400)
+    stage.report("b", measured_bps={"a": 0})
+    stage.wait(10)
+    if fails_over:
+        stage.fail_over()
+    stage.report("d", measured_bps={"a": 0})
+    stage.report("b", measured_bps={"a": RATE_BPS // 100})
+    stage.wait(90)
+    assert {each.site: each.detail for each in stage.view(view).destinations} == {
+        "c": "link a-b fell to 0 bps",
+        "d": "link a-d fell to 0 bps",
+    }

@@ -73,7 +73,7 @@ class Obstacles:
         downstream = hops_from(backbone.graph, self._weights, backbone.mask(holders)) != FAR
         around = backbone.links_entering(~downstream), backbone.links_entering(self._can_reach(site))
         fewest = min(map(self._faults_on, around), key=len)
-        faults = sorted(fewest, key=lambda fault: (fault != promise.cause, fault))
+        faults = sorted(fewest, key=lambda fault: (fault != promise.cause_at(site), fault))
         more = [f"{len(faults) - MOST_NAMED} more"] if len(faults) > MOST_NAMED else []
         return ", and ".join(faults[:MOST_NAMED] + more) or None
 

@@ -86,6 +86,7 @@ class PlanRecord(Struct, frozen=True):
     served: list[str]
     end_round: int
     cause: str
+    causes: dict[str, str] = {}
 
 
 def plan_record(promise: Promise, backbone: Backbone) -> PlanRecord:
@@ -94,7 +95,8 @@ def plan_record(promise: Promise, backbone: Backbone) -> PlanRecord:
     origin = int(plan.first_round) if links else 0
     rows[:, LINK], rows[:, ROUND] = np.searchsorted(links, rows[:, LINK]), rows[:, ROUND] - origin
     served, ends = [backbone.names[site] for site in sorted(plan.served)], [backbone.ends[link] for link in links]
-    return PlanRecord(ends, origin, rows.T.astype("<i4").tobytes(), served, promise.end_round, promise.cause)
+    causes = {backbone.names[site]: cause for site, cause in promise.causes.items() if site in promise.destinations}
+    return PlanRecord(ends, origin, rows.T.astype("<i4").tobytes(), served, promise.end_round, promise.cause, causes)
 
 
 def plan_from(record: PlanRecord, backbone: Backbone) -> Plan:

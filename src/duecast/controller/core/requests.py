@@ -74,10 +74,9 @@ class Requests:
         if gone := [site for site in (*record.destinations, *plan.served) if site not in self._number]:
             raise Invalid("sites", f"request {record.id} still needs {gone[0]}; cancel it before removing the site")
         destinations = frozenset(self._number[site] for site in record.waiting)
-        end_round = plan.end_round
-        return Promise(
-            record.id, record.dataset, destinations, end_round, plan_from(plan, self._planner.backbone), plan.cause
-        )
+        causes = {self._number[site]: cause for site, cause in plan.causes.items()}
+        booked = plan_from(plan, self._planner.backbone)
+        return Promise(record.id, record.dataset, destinations, plan.end_round, booked, plan.cause, causes=causes)
 
     def _assume_holdings(self, promise: Promise) -> None:
         """A plan that passed the checker says what sites held: all that they send or need, and are not to receive."""
@@ -215,7 +214,7 @@ class Requests:
         for site in sorted(promise.destinations):
             if site not in promise.plan.served:
                 if not in_doubt:
-                    self._warn(record, site, promise.cause, obstacles, now_s)
+                    self._warn(record, site, promise.cause_at(site), obstacles, now_s)
             elif (
                 names[site] in record.warned
                 and now_s < record.due_s - self._planner.settings.round_s
