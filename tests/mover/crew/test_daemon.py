@@ -158,9 +158,12 @@ async def test_a_follower_that_is_told_to_stop_just_as_it_loses_its_lead_does_st
 
 
 async def test_a_lead_whose_event_loop_is_held_up_for_longer_than_a_lease_stays_the_lead(rig: Rig) -> None:
-    time.sleep(1.6 * Timing(rig.cluster.settings).lease_s)  # noqa: ASYNC251
-    await asyncio.sleep(0.3)
-    assert [door.name for door in (rig.folder / "b" / "crew").glob("door@*")] == ["door@1"]
+    lease_s = Timing(rig.cluster.settings).lease_s
+    rival = Seat(rig.folder / "b", "rival:1", lease_s)
+    for _ in range(25):
+        time.sleep(lease_s / 10)  # noqa: ASYNC251 (that is the point)
+        rival.look()
+        assert not rival.take()
 
 
 async def test_a_neighbours_mover_that_hangs_holds_up_no_call_and_is_called_last_from_then_on(idle_rig: Rig) -> None:
