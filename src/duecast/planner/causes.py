@@ -12,6 +12,7 @@ from duecast.planner.plans import LINK, ROUND, Promise
 from duecast.planner.steiner import hops_from
 
 CROWDED_OUT = "repairs of other promises took the reserve"
+_AFTER = ", after "
 
 
 def fault_on(planner: Planner, bookings: Ints) -> str | None:
@@ -25,22 +26,25 @@ def _faults(planner: Planner, bookings: Ints) -> dict[int, str]:
 
 
 def fault_at(planner: Planner, link: int, round_: int) -> str | None:
+    """Planned work is no fault: it was accepted only because it broke no promise."""
     backbone = planner.backbone
     for site in backbone.tails[link], backbone.heads[link]:
         if site in planner.down:
             return f"site {backbone.names[site]} is down"
     rates, round_s = planner.timetable.rates[link], planner.settings.round_s
-    rate_bps = min(rate_at(rates, round_ * round_s), rate_at(rates, (round_ + 1) * round_s))
-    if rate_bps < backbone.nominal_bps[link]:
-        return f"link {backbone.describe(link)} fell to {format_rate(rate_bps)}"
-    return None
+    planned = planner.planned_rates.get(link, ((0.0, backbone.nominal_bps[link]),))
+    edges_s = round_ * round_s, (round_ + 1) * round_s
+    low_bps = [rate_at(rates, at_s) for at_s in edges_s if rate_at(rates, at_s) < rate_at(planned, at_s)]
+    return f"link {backbone.describe(link)} fell to {format_rate(min(low_bps))}" if low_bps else None
 
 
 def blame_hit(planner: Planner, promise: Promise, hit: Ints) -> None:
     """These bookings cannot stand. Where no fault lies on them, an earlier cause says more than the crowding."""
-    promise.cause = fault_on(planner, hit) or promise.cause or CROWDED_OUT
+    if faults := _faults(planner, hit):
+        planner.last_fault = promise.cause = next(iter(faults.values()))
+    promise.cause = promise.cause or CROWDED_OUT
     crowded = _downstream(planner, promise, dict.fromkeys(hit[:, LINK].tolist(), CROWDED_OUT))
-    promise.causes = crowded | promise.causes | _downstream(planner, promise, _faults(planner, hit))
+    promise.causes = crowded | promise.causes | _downstream(planner, promise, faults)
 
 
 def blame_shortfall(planner: Planner, promise: Promise, wanted: frozenset[int]) -> None:
@@ -49,12 +53,18 @@ def blame_shortfall(planner: Planner, promise: Promise, wanted: frozenset[int]) 
     overdue = possible.bookings[possible.bookings[:, ROUND] < planner.now_round]
     behind = {link: _fell_behind(planner, link) for link in dict.fromkeys(overdue[:, LINK].tolist())}
     faults = _faults(planner, overdue)
-    promise.causes |= _downstream(planner, promise, behind) | _downstream(planner, promise, faults)
+    for site, cause in _downstream(planner, promise, behind).items():
+        # A repair leaves less slack, so what made it necessary is still worth naming.
+        root = promise.causes.get(site, cause).rpartition(_AFTER)[2]
+        promise.causes[site] = cause if root == cause else f"{cause}{_AFTER}{root}"
+    promise.causes |= _downstream(planner, promise, faults)
     if possible.short:
         promise.cause = _who_lost_chunks(planner, promise, possible.short)
         promise.causes |= dict.fromkeys(possible.short & wanted, promise.cause)
     else:
         promise.cause = next(iter((faults or behind).values()))
+    if possible.short or faults:
+        planner.last_fault = promise.cause
 
 
 def _downstream(planner: Planner, promise: Promise, causes: dict[int, str]) -> dict[int, str]:
@@ -96,10 +106,14 @@ def why_not_landed(planner: Planner, promise: Promise, site: int) -> str:
     return (left.short and promise.cause_at(site)) or f"site {name} has not put the files in place"
 
 
-def behind_crowding(planner: Planner, site: int) -> str:
-    """A miss must name a fault, also if the promise ran into none itself. So it is the one nearest to the site."""
+def with_a_fault(planner: Planner, site: int, cause: str) -> str:
+    """A miss must name one, also if the promise ran into none itself: the nearest to the site, or else the latest."""
+    if not cause.endswith(CROWDED_OUT):
+        return cause
     backbone, links = planner.backbone, planner.timetable.links
     hops = hops_from(backbone.graph, np.ones(links), backbone.mask([site]))[backbone.graph.head]
     farthest_first = np.argsort(hops, kind="stable")[::-1]
     fault = fault_on(planner, np.stack([farthest_first, np.full(links, planner.now_round)], axis=1))
-    return f"{fault}, and {CROWDED_OUT}" if fault else CROWDED_OUT
+    return (
+        cause.replace(CROWDED_OUT, f"{fault}, and {CROWDED_OUT}") if (fault := fault or planner.last_fault) else cause
+    )

@@ -14,6 +14,7 @@ import numpy as np
 
 from duecast.model.chunks import Chunks
 from duecast.model.dataset import Dataset
+from duecast.model.orders import Rates
 from duecast.model.settings import Settings
 from duecast.model.topology import Topology
 from duecast.planner.backbone import Backbone
@@ -48,6 +49,10 @@ class Planner:
         self.holdings: defaultdict[str, dict[int, Chunks]] = defaultdict(dict)
         """For each dataset, what each site has verified."""
         self.down: set[int] = set()
+        self.planned_rates: dict[int, Rates] = {}
+        """For the links that an operator has lowered on purpose: their rates, had nothing failed."""
+        self.last_fault = ""
+        """That has hit any promise."""
         """Sites that no plan should rely on, if it has a choice."""
         self.space_bytes: Ints = np.full(len(self.backbone.names), UNLIMITED)
         """Free at each site, before what is booked to arrive."""

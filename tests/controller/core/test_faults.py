@@ -422,11 +422,17 @@ def test_a_controller_that_hears_nobody_doubts_itself_before_it_calls_every_site
         assert len(stage.told("site_down")) == down
 
 
-def test_a_miss_names_the_nearest_fault_even_if_only_other_repairs_were_in_its_way() -> None:
+@pytest.mark.parametrize("healed", [False, True])
+def test_a_miss_names_a_fault_even_if_only_other_repairs_were_in_its_way(healed: bool) -> None:
     stage = Stage("a-b b-c c-d d-e")
     view = stage.promise("a", "b", 100, 120)
+    other = stage.promise("c", "b", 400, 120)
     stage.declare("d-e", 0.5, failure=True)
     stage.declare("b-c", 0.6, failure=True)
+    stage.core.cancel(other.id, CALLER, stage.now_s)
+    for link in ("d-e", "b-c") if healed else ():
+        stage.declare(link, None, failure=True)
+    stage.commit()
     promise = stage.core.planner.promises[view.id]
     with stage.core.planner.draft() as draft:
         stage.core.planner.set_plan(promise, NO_PLAN)

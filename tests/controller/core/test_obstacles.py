@@ -112,3 +112,27 @@ def test_a_destination_is_not_blamed_on_a_fault_that_lies_only_on_the_way_to_ano
         "c": "link a-b fell to 0 bps",
         "d": "link a-d fell to 0 bps",
     }
+
+
+def test_planned_work_is_never_the_cause_of_a_miss() -> None:
+    stage = Stage("a-b b-c")
+    assert stage.declare("a-b", 0.5).applied
+    stage.promise("a", "c", 150, 100)
+    stage.wait(100)
+    assert causes(stage) == ["link a-b fell behind its orders"]
+
+
+def test_a_failure_during_planned_work_is() -> None:
+    stage = Stage("a-b")
+    assert stage.declare("a-b", 0.5).applied
+    stage.promise("a", "b", 150, 100)
+    stage.declare("a-b", 0.1, failure=True)
+    assert causes(stage) == ["link a-b fell to 8 kbps"]
+
+
+def test_a_copy_that_falls_behind_after_a_repair_still_names_the_fault() -> None:
+    stage = Stage("a-b a-c c-b")
+    stage.promise("a", "b", 600, 140)
+    stage.declare("a-b", 0, failure=True)
+    stage.wait(140)
+    assert causes(stage) == ["link a-c fell behind its orders, after link a-b fell to 0 bps"]

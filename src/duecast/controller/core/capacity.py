@@ -108,6 +108,11 @@ class Capacity:
         settings, backbone = self._planner.settings, self._backbone
         until_s = now_s + (settings.horizon_slots + 2) * settings.slot_s
         self.rates[link] = rates = record.rates(backbone.nominal_bps[link], now_s, until_s)
+        self._planner.planned_rates.pop(link, None)
+        if record.planned:
+            planned = LinkRecord(record.planned)
+            as_planned = rates if planned == record else planned.rates(backbone.nominal_bps[link], now_s, until_s)
+            self._planner.planned_rates[link] = as_planned
         if not self._planner.down.isdisjoint((backbone.tails[link], backbone.heads[link])):
             # A site that is down may be back in a slot. Until that is too late, its promises keep their bookings.
             back_s = (self._planner.now_round + settings.rounds + 1) * settings.round_s

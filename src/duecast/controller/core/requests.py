@@ -15,7 +15,7 @@ from duecast.model.api import Refusal, RequestState
 from duecast.model.errors import Invalid
 from duecast.model.orders import Duty, Holding
 from duecast.model.units import format_duration
-from duecast.planner.causes import CROWDED_OUT, behind_crowding, why_not_landed
+from duecast.planner.causes import why_not_landed, with_a_fault
 from duecast.planner.planner import Planner
 from duecast.planner.plans import Promise
 from duecast.planner.repair import Outcome, is_hopeless
@@ -248,7 +248,7 @@ class Requests:
         name = self._planner.backbone.names[site]
         if name not in record.warned and record.id not in self._unsaid.inherited:
             planner, expected_s = self._planner, None
-            cause = behind_crowding(planner, site) if cause == CROWDED_OUT else cause
+            cause = with_a_fault(planner, site, cause)
             record.warned[name] = cause = (
                 f"site {name} is down" if site in planner.down else in_hindsight(planner, cause)
             )
