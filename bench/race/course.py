@@ -12,6 +12,7 @@ from scipy.sparse.csgraph import maximum_flow
 from duecast.lab.files import write_noise
 from duecast.lab.network import Arc
 from duecast.lab.scale import Miniature, halvorsen
+from duecast.model.topology import Topology
 
 FILES = 16
 LAB = Miniature(halvorsen(), speedup=30)
@@ -31,8 +32,11 @@ class Copy(NamedTuple):
 
     @property
     def limit_s(self) -> float:
+        return self.limit_on(TOPOLOGY)
+
+    def limit_on(self, topology: Topology) -> float:
         """Alone on the backbone, no way of sending it can be quicker than its smallest cut."""
-        rates = TOPOLOGY.neighbours()
+        rates = topology.neighbours()
         names = list(rates)
         graph = csr_array([[rates[a].get(b, 0) for b in names] for a in names], dtype="int32")
         flows = (maximum_flow(graph, names.index(self.source), names.index(site)) for site in self.destinations)

@@ -41,6 +41,9 @@ def race(copy: Copy, *, lax: bool) -> tuple[float, float, float]:
     )
     request = request if lax else replace(request, deadline_s=earliest_s(request))
     summary, history = simulate(replace(LAB.scenario, requests=(request,)), SETTINGS)
+    while history.answers[0].refusal:  # the search for a deadline is not the one that the quote made
+        request = replace(request, deadline_s=request.deadline_s + SETTINGS.round_s)
+        summary, history = simulate(replace(LAB.scenario, requests=(request,)), SETTINGS)
     (answer,), limit_s = history.answers, copy.limit_s * LAB.speedup
     assert answer.landed
     took_s = max(answer.completed_s.values()) - ASKED_S

@@ -4,7 +4,8 @@ Nothing is promised on the strength of it. It is planned like bookings, one hop 
 first each link works ahead on its own bookings, and then it carries anything that a site needs and a neighbour holds.
 Both go earliest deadline first. The second is where finished receivers feed the others.
 
-A copy that is spread (see `spreading`) then also goes to the sites that do not need it.
+A copy that is spread (see `spreading`) then also goes to the sites that do not need it. If it is alone, it is `packing`
+that says which way each chunk goes first.
 """
 
 from collections import Counter, defaultdict
@@ -15,6 +16,7 @@ import numpy as np
 
 from duecast.model.chunks import Chunks, lowest, runs, span
 from duecast.model.orders import Fetch
+from duecast.planner.packing import Packing, pack
 from duecast.planner.planner import Planner
 from duecast.planner.plans import Promise
 from duecast.planner.routing import by_holders
@@ -22,6 +24,7 @@ from duecast.planner.spreading import Swarm, is_quiet, spreading_links
 from duecast.planner.steiner import FAR, hops_from, steiner_tree
 
 PROMISES_PER_STEP = 200
+LINKS_PER_STEP = 50
 LATE_TREES = 8
 """For each promise with a destination that was given up."""
 
@@ -41,6 +44,7 @@ class Fill:
     """For each dataset, the sites that help to spread it, or to serve a destination that was given up."""
     spread_bytes: Counter[int] = field(default_factory=Counter)
     """What each site may be sent only to pass it on. No booking holds the space for that."""
+    packing: Packing | None = None
 
 
 @dataclass
@@ -60,7 +64,7 @@ class _Flow:
     """For each site, over any of its links. Worked out when it is first wanted."""
 
 
-def fill(planner: Planner, end_round: int) -> Generator[None, None, Fill]:
+def fill(planner: Planner, end_round: int, last_packing: Packing | None = None) -> Generator[None, None, Fill]:
     """Fill the rounds from now to `end_round`. Yields now and then, and changes nothing in the planner."""
     filler = _Filler(planner, end_round)
     for count, promise in enumerate(sorted(planner.promises.values(), key=lambda promise: promise.end_round), 1):
@@ -69,6 +73,7 @@ def fill(planner: Planner, end_round: int) -> Generator[None, None, Fill]:
             yield
     for round_ in range(filler.fill.first_round, end_round):
         yield from filler.fill_round(round_)
+    yield from filler.pack(last_packing)
     filler.let_go()
     return filler.fill
 
@@ -172,6 +177,18 @@ class _Filler:
         for link in flow.swarm.links if flow.swarm else ():
             if tails[link] in flow.held and self._room[link] >= dataset.chunk_bytes:
                 yield link, dataset.whole
+
+    def pack(self, last: Packing | None) -> Iterator[None]:
+        """The trees go before all other work ahead, which is left for links whose trees have nothing for them yet."""
+        if len(self._flows) != 1 or not (swarm := self._flows[0].swarm):
+            return
+        fill, promise = self.fill, self._flows[0].promise
+        fill.packing = yield from pack(self._planner, promise, swarm.links, last)
+        if fill.packing:
+            for link, listed in fill.packing.runs(self._planner, promise, fill.end_round - fill.first_round):
+                fill.fetches[link][:0] = [Fetch(promise.dataset.id, *run, fill.first_round, False) for run in listed]
+                if not (link + 1) % LINKS_PER_STEP:
+                    yield
 
     def let_go(self) -> None:
         """A real mover need not wait a round to pass a chunk on. So last of all, it may take whatever is there."""

@@ -92,7 +92,7 @@ class Replanner:
             raise AssertionError(problem)
         yield
         # One round past the slot, so that links stay busy while the next replan runs.
-        ahead = yield from fill(planner, (planner.now_round // rounds + 1) * rounds + 1)
+        ahead = yield from fill(planner, (planner.now_round // rounds + 1) * rounds + 1, orders.fill.packing)
         planner.spread_bytes[:] = [ahead.spread_bytes[site] for site in range(len(planner.spread_bytes))]
         orders.reach_round = planner.now_round + planner.settings.ahead_slots * rounds
         near = [promise for promise in planner.promises.values() if promise.plan.first_round < orders.reach_round]
