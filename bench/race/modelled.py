@@ -83,13 +83,14 @@ class Race:
 
     def _ask(self, sender: str, receiver: str) -> None:
         link, ready = (sender, receiver), self._movers[sender].held.get(self._dataset.id, 0) & ~self._coming[receiver]
+        picker = self._pickers[link]
         chunk_s = 8 * SETTINGS.chunk_bytes / PAYLOAD_SHARE / self._rates_bps[sender][receiver]
 
         def first_available(fetch: Fetch) -> int | None:
             chunks = ready & chunks_of(fetch)
             return (chunks & -chunks).bit_length() - 1 if chunks else None
 
-        while ready and self._asks[link] < ASKS and (picked := self._pickers[link].pick(first_available, due_only=False)):
+        while ready and self._asks[link] < ASKS and (picked := picker.pick(first_available, due_only=False)):
             self._coming[receiver] |= 1 << picked[1]
             ready &= ~self._coming[receiver]
             self._asks[link] += 1

@@ -18,8 +18,7 @@ def test_the_trees_reach_every_site_and_fill_the_smallest_cut(source: str) -> No
     wanted = ~holders & ~BACKBONE.mask({BACKBONE.site["sto"]})  # all the others have at least five links
     steps = pack_trees(BACKBONE.graph, np.full(len(BACKBONE.ends), 1 / 5), holders, wanted, 12)
     with pytest.raises(StopIteration) as stop:
-        while True:
-            next(steps)
+        [next(steps) for _ in range(1000)]
     uses = stop.value.value
     assert uses.sum(axis=1).max() == uses.shape[1] / 5
     for tree in uses.T:

@@ -67,8 +67,8 @@ def stripes(stage: Stage, link: str) -> Chunks:
     sender, receiver = link.split("-")
     (fetches,) = (pull.fetches for pull in stage.orders[receiver].pulls if pull.neighbour == sender)
     chunks = 0
-    for fetch in takewhile(lambda fetch: chunks.bit_count() < 200 and fetch.end - fetch.first <= 4, fetches):
-        chunks |= 0 if fetch.booked else span(fetch.first, fetch.end)
+    for fetch in takewhile(lambda fetch: fetch.end - fetch.first <= 4, (each for each in fetches if not each.booked)):
+        chunks |= span(fetch.first, fetch.end) if chunks.bit_count() < 200 else 0
     return chunks
 
 
