@@ -1,19 +1,21 @@
 """How long small files take to land while others write to the same disk. See journal/mover-store.md.
 
-python -m bench.landing FOLDER [BACKLOG_MB]
+python -m bench.landing FOLDER [BACKLOG_MB] [FILES]
 
 `backlog` leaves so much unwritten before each landing, if the kernel lets it, and `stream` never stops writing.
 """
 
-import itertools
 import os
 import subprocess
 import sys
+import threading
 import time
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from pathlib import Path
 from tempfile import TemporaryDirectory
+from typing import Any
 from unittest.mock import patch
 
 from duecast.mover.store import syncing
@@ -21,18 +23,32 @@ from duecast.mover.store.disk import open_store
 from duecast.mover.store.interface import Copy
 from tests.mover.store.media import fill
 
-WAYS = {"whole file system": lambda: 0, "each file": lambda: 1e18, "as chosen": syncing.unwritten_bytes}
+ALONE: dict[str, Any] = {"HEAD_START_S": 1000.0}
+WAYS: dict[str, dict[str, Any]] = {
+    "whole file system": ALONE | {"unwritten_bytes": lambda: 0},
+    "each file": ALONE | {"unwritten_bytes": lambda: 1e18},
+    "as built": {"HEAD_START_S": syncing.HEAD_START_S},
+}
 
 
 @contextmanager
 def others(kind: str, folder: Path, backlog_mb: int) -> Iterator[None]:
-    write = ["dd", "if=/dev/zero", f"of={folder}/other", "bs=1M", "conv=notrunc", "status=none"]
-    if kind == "backlog":
-        subprocess.run([*write, f"count={backlog_mb}"], check=True)
-    with subprocess.Popen([*write, f"count={4 * backlog_mb if kind == 'stream' else 0}"]) as writer:
-        time.sleep(2 if kind == "stream" else 0)
-        yield
-        writer.kill()
+    write = ["dd", "if=/dev/zero", f"of={folder}/other", "bs=1M", f"count={backlog_mb}", "conv=notrunc", "status=none"]
+    enough = threading.Event()
+
+    def stream() -> None:
+        while kind == "stream" and not enough.is_set():
+            subprocess.run(write, check=True)
+
+    if kind != "idle":
+        subprocess.run(write, check=True)
+    with ThreadPoolExecutor() as pool:
+        pool.submit(stream)
+        try:
+            time.sleep(2 if kind == "stream" else 0)
+            yield
+        finally:
+            enough.set()
     (folder / "other").unlink(missing_ok=True)
 
 
@@ -40,14 +56,14 @@ def land(original: Copy, way: str, kind: str, top: Path, backlog_mb: int) -> str
     with TemporaryDirectory(dir=top) as folder, open_store(Path(folder), []) as store:
         copy = fill(store.create(original.manifest), original)
         os.sync()
-        with others(kind, top, backlog_mb), patch.object(syncing, "unwritten_bytes", WAYS[way]):
+        with others(kind, top, backlog_mb), patch.multiple(syncing, **WAYS[way]):
             start_s, used_s = time.monotonic(), time.process_time()
             assert copy.land(1.0)
             return f"{time.monotonic() - start_s:.2f} s ({time.process_time() - used_s:.2f} of CPU)"
 
 
-def main(top: Path, backlog_mb: int = 3000) -> None:
-    for files, kind in itertools.product((838, 10_000), ("idle", "backlog", "stream")):
+def main(top: Path, backlog_mb: int = 3000, files: int = 838) -> None:
+    for kind in "idle", "backlog", "stream":
         with TemporaryDirectory(dir=top) as folder, open_store(Path(folder, "store"), [Path(folder)]) as source:
             (tree := Path(folder, "tree")).mkdir()
             for number in range(files):

@@ -91,7 +91,7 @@ class Inbox:
         return {}
 
     def _commit_now(self, verified: dict[Copy, list[Arrival]]) -> None:
-        commit_batch(verified, self._keeper.record, self._core.site, self._core.intake.pulse)
+        commit_batch(verified, self._keeper.record, self._core.site)
 
     async def _commit(self, verified: dict[Copy, list[Arrival]], ended: list[Arrival]) -> None:
         self._committing = len(ended)

@@ -49,6 +49,8 @@ def write_batch(loads: list[Load], store: Store, pulse: Pulse) -> dict[Copy, lis
         try:
             if arrival.copy is None:
                 _take_manifest(arrival, pieces, last, store)
+            elif last and pulse.lapsed_since(arrival.claim.asked_s, time.monotonic()):
+                raise Overtaken("the mover's grant has run out, so the chunk may be another's by now")
             elif not arrival.error and _take_chunk(arrival, arrival.copy, pieces, last):
                 arrival.verified_s = time.time()
                 if pulse.paused_since(arrival.claim.asked_s, time.monotonic()):
@@ -59,9 +61,9 @@ def write_batch(loads: list[Load], store: Store, pulse: Pulse) -> dict[Copy, lis
     return verified
 
 
-def commit_batch(verified: dict[Copy, list[Arrival]], record: Record, site: str, pulse: Pulse) -> None:
+def commit_batch(verified: dict[Copy, list[Arrival]], record: Record, site: str) -> None:
     """All are placed before the first is confirmed, which takes longer: only what is placed outlasts the mover."""
-    recorded = {copy: _place(copy, arrivals, record, site, pulse) for copy, arrivals in verified.items()}
+    recorded = {copy: _place(copy, arrivals, record, site) for copy, arrivals in verified.items()}
     for copy, chunks in recorded.items():
         try:
             copy.confirm(chunks)
@@ -93,20 +95,18 @@ def _take_chunk(arrival: Arrival, copy: Copy, pieces: list[memoryview], last: bo
     return last and not arrival.corrupt
 
 
-def _place(copy: Copy, arrivals: list[Arrival], record: Record, site: str, pulse: Pulse) -> Chunks:
+def _place(copy: Copy, arrivals: list[Arrival], record: Record, site: str) -> Chunks:
     """Returns the chunks to confirm. They are recorded first: one that a crash leaves held must have its line."""
+    chunks = sum({1 << arrival.claim.chunk for arrival in arrivals})
     try:
-        copy.place(sum({1 << arrival.claim.chunk for arrival in arrivals}))
+        copy.place(chunks)
     except OSError as error:
         for arrival in arrivals:
             arrival.error = error
         return 0
-    placed_s = time.monotonic()
     for arrival in arrivals:
-        if pulse.lapsed_since(arrival.claim.asked_s, placed_s):
-            arrival.error = Overtaken("the mover's grant had run out, so the chunk may be another's by now")
-        record.write("abandoned" if arrival.error else "transfer", _describe(arrival, site))
-    return sum({1 << arrival.claim.chunk for arrival in arrivals if not arrival.error})
+        record.write("transfer", _describe(arrival, site))
+    return chunks
 
 
 def _describe(arrival: Arrival, site: str) -> dict[str, object]:

@@ -178,9 +178,8 @@ async def test_a_neighbours_mover_that_hangs_holds_up_no_call_and_is_called_last
     assert (mover, dialer.choices["a"].in_order(rank, time.monotonic())) == ("a", ["a", "a.2"])
 
 
-@pytest.mark.parametrize(("step", "event"), [("confirm", "salvaged"), ("place", "abandoned")])
-async def test_a_chunk_that_a_follower_freezes_on_is_salvaged_if_it_was_placed_and_otherwise_left_to_the_others(
-    rig: Rig, monkeypatch: pytest.MonkeyPatch, step: str, event: str
+async def test_a_chunk_that_a_follower_has_written_when_it_freezes_is_not_fetched_again(
+    rig: Rig, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     def freeze(copy: FollowerCopy, chunks: int) -> None:
         frozen.set()
@@ -194,17 +193,17 @@ async def test_a_chunk_that_a_follower_freezes_on_is_salvaged_if_it_was_placed_a
     frozen, woken, go_on, really_send = (
         threading.Event(),
         threading.Event(),
-        getattr(FollowerCopy, step),
+        FollowerCopy.confirm,
         Follower._send,
     )
     dataset = await rig.publish_noise("b", 1_000_000)
-    monkeypatch.setattr(FollowerCopy, step, freeze)
+    monkeypatch.setattr(FollowerCopy, "confirm", freeze)
     monkeypatch.setattr(Follower, "_send", send)
     await rig.order("a", dataset, "b", land=False, rate_bps=10**7)
     await until(lambda: rig.held("a", dataset) == dataset.whole)
     woken.set()
     await rig.stop("a.2")
-    assert rig.recorded("a", event)
+    assert rig.recorded("a", "salvaged")
     assert sorted(line["chunk"] for line in rig.recorded("a", "transfer")) == list(range(dataset.chunks))
 
 

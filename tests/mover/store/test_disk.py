@@ -2,6 +2,7 @@ import errno
 import itertools
 import os
 import shutil
+import threading
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
@@ -172,19 +173,40 @@ def test_a_removal_in_the_middle_of_a_check_is_not_taken_for_damage(
         assert copy.stored.held == copy.stored.dataset.whole  # which the record then gives as dropped
 
 
+@pytest.mark.parametrize("unwritten_bytes", [0, 10**10])
 def test_a_landing_syncs_each_of_its_own_files_rather_than_wait_for_all_that_others_have_written(
-    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, unwritten_bytes: int
 ) -> None:
-    tree, synced = awkward_tree(tmp_path / "tree", tiny_files=200), set[int]()
+    tree, synced, landed = awkward_tree(tmp_path / "tree", tiny_files=200), set[int](), threading.Event()
     with open_store(tmp_path / "source", [tree]) as source, open_store(tmp_path / "target", []) as target:
         original = source.publish(str(tree), None, CHUNK_BYTES)
         copy = fill(target.create(original.manifest), original)
-        monkeypatch.setattr(syncing, "unwritten_bytes", lambda: 10**10)
-        monkeypatch.delattr(syncing, "sync_filesystem")
+        monkeypatch.setattr(syncing, "unwritten_bytes", lambda: unwritten_bytes)
+        monkeypatch.setattr(syncing, "sync_filesystem", lambda _: landed.wait(20))
         monkeypatch.setattr(os, "fsync", lambda file: synced.add(os.fstat(file).st_ino))
         assert copy.land(1.0)
+        landed.set()
     top = Path(copy.location)
     assert synced >= {path.stat().st_ino for path in (top, *top.rglob("*")) if not path.is_symlink()}
+
+
+@pytest.mark.parametrize("hindrance", ["a busy disk", "a file that cannot be opened"])
+def test_a_tree_whose_files_cannot_be_synced_one_by_one_is_synced_with_the_whole_file_system(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, hindrance: str
+) -> None:
+    def entries(_: Path) -> Iterator[tuple[bytes, int]]:
+        if hindrance == "a busy disk":
+            ended.wait(20)
+        else:
+            raise PermissionError
+        yield from ()
+
+    ended, synced = threading.Event(), list[int]()
+    monkeypatch.setattr(syncing, "_entries", entries)
+    monkeypatch.setattr(syncing, "sync_filesystem", synced.append)
+    syncing.sync_tree(tmp_path, files=1)
+    ended.set()
+    assert synced
 
 
 def test_a_crash_at_any_sync_leaves_a_whole_replica_or_none_and_loses_no_chunk(

@@ -31,7 +31,7 @@ log = logging.getLogger(__name__)
 _K = TypeVar("_K", bound=Keeper)
 _C = TypeVar("_C", bound=MemberCore)
 
-FOLLOWERS_EVENTS = frozenset({"transfer", "abandoned"})
+FOLLOWERS_EVENTS = frozenset({"transfer"})
 """All else in a record is about the site, and is for the lead to say."""
 
 

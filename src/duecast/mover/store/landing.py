@@ -5,7 +5,7 @@ simply be thrown away after a crash.
 """
 
 import os
-from collections.abc import Callable, Generator, Iterator, Sequence
+from collections.abc import Generator, Iterator, Sequence
 from contextlib import closing
 from pathlib import Path
 
@@ -13,7 +13,7 @@ from duecast.mover.listing import Entry, Kind, read_listing
 from duecast.mover.manifest import Manifest
 from duecast.mover.store.files import FOLDER, opened, write_all
 from duecast.mover.store.interface import BLOCK_BYTES, Damaged
-from duecast.mover.store.syncing import syncing
+from duecast.mover.store.syncing import sync_tree
 
 
 def build_tree(top: Path, manifest: Manifest, parts: Sequence[Path]) -> None:
@@ -22,9 +22,8 @@ def build_tree(top: Path, manifest: Manifest, parts: Sequence[Path]) -> None:
     packs[-1].touch()
     top.mkdir(0o700)
     with parts[-1].open("rb") as listing, closing(_blocks_of(packs)) as pack, opened(top, FOLDER) as top_folder:
-        entries = read_listing(listing.read, manifest)
-        with syncing(top_folder, manifest.files) as sync:
-            _Builder(entries, iter(segments), pack, sync).fill(top_folder)
+        _Builder(read_listing(listing.read, manifest), iter(segments), pack).fill(top_folder)
+    sync_tree(top, manifest.files)
 
 
 def _blocks_of(paths: Sequence[Path]) -> Generator[memoryview, None, None]:
@@ -35,14 +34,8 @@ def _blocks_of(paths: Sequence[Path]) -> Generator[memoryview, None, None]:
 
 
 class _Builder:
-    def __init__(
-        self,
-        entries: Iterator[Entry],
-        segments: Iterator[Path],
-        pack: Iterator[memoryview],
-        sync: Callable[[int], None],
-    ) -> None:
-        self._entries, self._segments, self._pack, self._sync = entries, segments, pack, sync
+    def __init__(self, entries: Iterator[Entry], segments: Iterator[Path], pack: Iterator[memoryview]) -> None:
+        self._entries, self._segments, self._pack = entries, segments, pack
         self._next, self._block = next(entries, None), memoryview(b"")
 
     def _take(self) -> Entry:
@@ -90,4 +83,3 @@ class _Builder:
     def _finish(self, descriptor: int, entry: Entry) -> None:
         os.fchmod(descriptor, entry.mode)
         os.utime(descriptor, ns=(entry.mtime_ns, entry.mtime_ns))
-        self._sync(descriptor)

@@ -1,22 +1,44 @@
-"""Makes a new tree durable, in a time that depends on its own files and not on how much others have written.
+"""Makes a new tree durable, without waiting for all that others have written.
 
 One sync of the whole file system is the cheapest way, but waits for everybody's unwritten data. A sync of each file
-waits only for its turn at the disk, so many of those go at once.
+does not, but queues at a busy disk again and again. So the likelier way goes first. If it is slow, the other races it.
 """
 
 import math
 import os
 import re
+import stat
 from collections.abc import Callable, Iterator
-from concurrent.futures import ThreadPoolExecutor, wait
-from contextlib import contextmanager
+from concurrent.futures import FIRST_COMPLETED, ThreadPoolExecutor, wait
+from contextlib import ExitStack
+from itertools import islice
 from pathlib import Path
+from threading import Event
+from typing import NoReturn
 
-from duecast.mover.store.files import sync_filesystem
+from duecast.mover.store.files import FILE, FOLDER, opened, sync_filesystem
 
 BATCH, THREADS = 64, 32
 FILE_BYTES = 256_000
-"""A busy disk writes about this much in the time that syncing one more file takes."""
+"""A disk writes about this much in the time that syncing one more file takes."""
+HEAD_START_S, FILE_S = 0.1, 0.0002
+"""On an idle disk either way needs less than the first, plus the second for each file."""
+
+
+def sync_tree(top: Path, files: int) -> None:
+    ways: list[Callable[[Path, Event], bool]] = [_sync_each, _sync_all]
+    if files > BATCH and unwritten_bytes() < files * FILE_BYTES:
+        ways.reverse()
+    pool, ended = ThreadPoolExecutor(2, "sync"), Event()
+    try:
+        done, running = wait([pool.submit(ways[0], top, ended)], HEAD_START_S + files * FILE_S)
+        if not any(way.result() for way in done):
+            running.add(pool.submit(ways[1], top, ended))
+            while not any(way.result() for way in done):
+                done, running = wait(running, return_when=FIRST_COMPLETED)
+    finally:
+        ended.set()
+        pool.shutdown(wait=False)  # a sync of the file system cannot be called off
 
 
 def unwritten_bytes() -> float:
@@ -28,40 +50,42 @@ def unwritten_bytes() -> float:
     return 1024 * sum(map(int, found))
 
 
-@contextmanager
-def syncing(top: int, files: int) -> Iterator[Callable[[int], None]]:
-    """Yields what to call with each file or folder below `top` that is finished. All are durable when it ends."""
-    if files > BATCH and unwritten_bytes() < files * FILE_BYTES:
-        yield lambda _: None
-        sync_filesystem(top)
-        return
-    batch: list[int] = []
+def _sync_all(top: Path, _: Event) -> bool:
+    with opened(top.parent, FOLDER) as folder:
+        sync_filesystem(folder)
+    return True
 
-    def flush() -> None:
-        """The caller waits meanwhile. If it went on, it would spend most of its time contending for the interpreter."""
-        runs = [pool.submit(_sync_each, batch[first::THREADS]) for first in range(min(THREADS, len(batch)))]
-        wait(runs)
-        close()
-        for run in runs:
-            run.result()
 
-    def close() -> None:
-        while batch:
-            os.close(batch.pop())
-
-    def add(descriptor: int) -> None:
-        batch.append(os.dup(descriptor))
-        if len(batch) >= BATCH:
-            flush()
-
+def _sync_each(top: Path, ended: Event) -> bool:
+    """Returns False if it gave up, as it must at a file whose mode lets not even its owner open it."""
+    entries = _entries(top)
     with ThreadPoolExecutor(THREADS, "sync") as pool:
-        try:
-            yield add
-            flush()
-        finally:
-            close()
+        while not ended.is_set():
+            with ExitStack() as stack:
+                try:
+                    batch = [stack.enter_context(opened(name, FILE, folder)) for name, folder in islice(entries, BATCH)]
+                except PermissionError:
+                    break
+                runs = [pool.submit(_sync, batch[first::THREADS]) for first in range(min(THREADS, len(batch)))]
+                wait(runs)
+            if not [run.result() for run in runs]:
+                return True
+    return False
 
 
-def _sync_each(descriptors: list[int]) -> None:
+def _entries(top: Path) -> Iterator[tuple[bytes, int]]:
+    """Each folder and plain file, as a name in a folder that stays open until the next is asked for."""
+
+    def fail(error: OSError) -> NoReturn:
+        raise error
+
+    for _, _, names, folder in os.fwalk(os.fsencode(top), onerror=fail):
+        yield b".", folder
+        for name in names:
+            if stat.S_ISREG(os.stat(name, dir_fd=folder, follow_symlinks=False).st_mode):
+                yield name, folder
+
+
+def _sync(descriptors: list[int]) -> None:
     for descriptor in descriptors:
         os.fsync(descriptor)
