@@ -65,7 +65,9 @@ class Packing:
 def pack(
     planner: Planner, promise: Promise, links: list[int], last: Packing | None
 ) -> Generator[None, None, Packing | None]:
-    """Over these links. None if they lead to no destination."""
+    """Over these links, and any into a destination, as a thin one may be in the cut. None if there is no way."""
+    into_served = (planner.backbone.links_into[site] for site in promise.plan.served - planner.down)
+    links = sorted(set(links).union(*into_served))
     graph, dataset, held = planner.backbone.graph, promise.dataset, _held(planner, promise)
     capacity, holders = _chunks_per_round(planner, links, dataset.chunk_bytes), np.asarray(held.all(axis=1))
     hops = hops_from(graph, np.where(capacity > 0, 1.0, np.inf), holders)

@@ -109,3 +109,11 @@ def test_the_trees_go_round_a_site_that_is_down() -> None:
     stage.wait(stage.settings.slot_s)
     (chunks,) = {stripes(stage, link) for link in ("s-b", "b-d", "d-e", "e-c")}
     assert chunks.bit_count() == 200
+
+
+def test_the_trees_use_a_thin_link_into_a_destination() -> None:
+    stage = Stage(RING)
+    stage.declare("c-e", 0.25)
+    stage.promise("s", "a b c d e", 2000, 10_000)
+    stage.wait(1)
+    assert stripes(stage, "c-e")
