@@ -157,6 +157,25 @@ async def test_a_follower_that_is_told_to_stop_just_as_it_loses_its_lead_does_st
         await asyncio.gather(rig.stop("a.2"), lead_stops)
 
 
+async def test_a_follower_whose_lead_has_gone_works_on_until_its_grant_runs_out(
+    rig: Rig, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    async def note(follower: Follower) -> None:
+        try:
+            await run(follower)
+        finally:
+            left_s.append(follower._crew.grant.until_s - time.monotonic())
+
+    left_s, run = list[float](), Follower.run
+    await rig.stop("a.2")
+    monkeypatch.setattr(Follower, "run", note)
+    await rig.start("a.2")
+    await asyncio.sleep(0.2)
+    await rig.stop("a")
+    await until(lambda: left_s)
+    assert left_s[0] < 0.01
+
+
 async def test_a_lead_whose_event_loop_is_held_up_for_longer_than_a_lease_stays_the_lead(rig: Rig) -> None:
     lease_s = Timing(rig.cluster.settings).lease_s
     rival = Seat(rig.folder / "b", "rival:1", lease_s)

@@ -35,6 +35,12 @@ def _rates(orders: Orders) -> object:
     return orders.serves, [pull.rates for pull in orders.pulls]
 
 
+def _without_idle_probes(orders: Orders) -> Orders:
+    """Only a link that was below `probe_bps` when the orders were given is probed: a planned step is no loss."""
+    pulls = (p if p.probe_bps > rate_at(p.rates, orders.clock_s) else replace(p, probe_bps=0) for p in orders.pulls)
+    return replace(orders, pulls=tuple(pulls))
+
+
 class MoverCore:
     def __init__(self, site: str, boot: str, neighbours: dict[str, int], settings: Settings, now_s: float) -> None:
         """`neighbours` has the rate of each link in the topology."""
@@ -97,6 +103,7 @@ class MoverCore:
         if not self._fresh or orders.term != self.obeying[0]:
             self._offsets_s.clear()
         self._new_rates |= self.orders is not None and _rates(orders) != _rates(self.orders)
+        orders = _without_idle_probes(orders)  # now, since orders that are saved or relayed get a later clock
         self.orders, self._fresh = orders, fresh
         self.hear_clock(orders.clock_s, now_s)
         if orders.troubles_told[0] == self._boot:
@@ -225,11 +232,7 @@ class MoverCore:
         return {name: rate_bps for name, rate_bps in readings.items() if rate_bps is not None}
 
     def _pulls(self, orders: Orders) -> tuple[Pull, ...]:
-        """Only a link that was below `probe_bps` when the orders were given is probed: a planned step is no loss."""
-        return tuple(
-            pull if pull.probe_bps > rate_at(pull.rates, orders.clock_s) else replace(pull, probe_bps=0)
-            for pull in orders.pulls
-        )
+        return orders.pulls
 
     def _holding(self, dataset: str) -> Holding:
         stock = self.stocks.get(dataset)

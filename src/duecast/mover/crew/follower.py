@@ -46,9 +46,16 @@ class Follower(Mover):
     async def run(self) -> None:
         """Until it raises LostLead."""
         try:
-            await first_to_end(super().run(), self._listen(), self._report(), self._look(), self._hash())
+            await first_to_end(super().run(), self._look(), self._converse())
         except (ClientError, OSError, Invalid) as error:
             raise LostLead(str(error) or "it has gone silent") from None
+
+    async def _converse(self) -> None:
+        try:
+            await first_to_end(self._listen(), self._report(), self._hash())
+        except (ClientError, OSError, Invalid):
+            await asyncio.sleep(self._crew.grant.until_s - time.monotonic())  # nobody else can lead before then
+            raise
 
     async def _recover(self) -> None:
         await self._inbox.count_space()

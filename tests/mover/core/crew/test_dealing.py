@@ -162,3 +162,13 @@ def test_a_follower_finishes_no_chunk_so_near_the_end_of_its_grant_that_another_
     core.drain(0.0)
     assert core.intake.piece("x", 0, CHUNK_BYTES, last=True, sent_s=0.2, now_s=0.2)
     assert not core.intake.piece("x", 1, CHUNK_BYTES, last=True, sent_s=0.39, now_s=0.39)
+
+
+def test_a_follower_that_joins_during_a_planned_step_down_does_not_take_it_for_a_loss_and_probe() -> None:
+    lead = Crew().lead
+    planned = replace(pull("x", fetch(), probe_bps=RATE_BPS), rates=((0.0, RATE_BPS), (5.0, RATE_BPS // 3)))
+    lead.adopt(replace(ORDERS, version=2, pulls=(planned,)), 1.0)
+    core = FollowerCore("here", "other", "boot", {"x": RATE_BPS}, SETTINGS, 0.0)
+    assert lead.orders
+    core.follow(replace(lead.orders, clock_s=6.0), 0.0)
+    assert (core.intake.inlets["x"].rate_bps, core.intake.inlets["x"].probing) == (RATE_BPS // 3, False)
