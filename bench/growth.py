@@ -2,6 +2,7 @@
 
     python -m bench.growth --plot journal/growth.png
     python -m bench.growth --sites 1000 --traffic growing --due-hours 168 --kill
+    python -m bench.growth --sites 1000 --traffic growing --poll --starve 4
 
 Three real controllers and three etcd members, over TLS, with slots of 30 s. The requests have `thousand`'s full sizes,
 so the movers are stand-ins that report without moving bytes. The traffic either grows with the backbone,
@@ -10,8 +11,12 @@ to `thousand`'s 12,000 requests a day at 1,000 sites, or stays at a quarter of t
 
 import argparse
 import asyncio
+import os
+import subprocess
+import sys
 import tempfile
 import time
+from contextlib import ExitStack, suppress
 from pathlib import Path
 
 import msgspec
@@ -23,6 +28,7 @@ from bench.fleet import scenario as fleet
 from duecast.lab import Lab
 from duecast.lab.records import Line
 from duecast.model.api import Submission
+from duecast.model.errors import Unavailable
 from duecast.model.scenario import Scenario
 from tests.controller import crowd
 from tests.controller.records import bugs
@@ -38,7 +44,20 @@ PANELS = (
 )
 
 
-async def play(lab: Lab, scenario: Scenario, *, kill: bool) -> tuple[str, int]:
+async def starve(pid: int, rivals: int) -> None:
+    """For the second minute, the leader shares its core with so many busy processes."""
+    await asyncio.sleep(60)
+    core = {max(os.sched_getaffinity(0))}
+    with ExitStack() as stack:
+        os.sched_setaffinity(pid, core)
+        for _ in range(rivals):
+            rival = stack.enter_context(subprocess.Popen([sys.executable, "-c", "while True: pass"]))  # noqa: ASYNC220
+            stack.callback(rival.kill)
+            os.sched_setaffinity(rival.pid, core)
+        await asyncio.sleep(60)
+
+
+async def play(lab: Lab, scenario: Scenario, given: argparse.Namespace) -> tuple[str, int]:
     """How it measures up, and the links of all its plans together."""
     slot_s = lab.settings.slot_s
     async with lab.async_client() as client:
@@ -47,16 +66,31 @@ async def play(lab: Lab, scenario: Scenario, *, kill: bool) -> tuple[str, int]:
 
         async def ask(at_s: float, submission: Submission) -> crowd.Answer:
             await asyncio.sleep(at_s / fleet.SPEEDUP)
-            return await persist(client, submission)
+            answer = await persist(client, submission)
+            if given.poll:
+                polls.append(tasks.create_task(poll(answer.view.id)))
+            return answer
+
+        async def poll(request: str) -> None:
+            while True:
+                await asyncio.sleep(slot_s / 8)
+                with suppress(Unavailable):
+                    if (await client.get(request)).state != "active":
+                        return
 
         async def fail() -> None:
             await asyncio.sleep(0.7 * scenario.requests[-1].at_s / fleet.SPEEDUP)
             lab.daemons.kill((await client.status()).leader)
 
+        polls: list[asyncio.Task[None]] = []
         async with asyncio.TaskGroup() as tasks:
-            if kill:
+            if given.starve:
+                tasks.create_task(starve(lab.daemons.pid((await client.status()).leader), given.starve))
+            if given.kill:
                 tasks.create_task(fail())
             answers = await asyncio.gather(*map(ask, (each.at_s for each in scenario.requests), submissions))
+            for task in polls:
+                task.cancel()
         events = [event async for event in client.events()]
     lags = list(targets.plan_lags(map(lab.layout.record, lab.names.sites), events, slot_s))
     loads = targets.leader_loads(map(lab.layout.log, lab.names.controllers))
@@ -72,7 +106,7 @@ def measure(sites: int, traffic: str, given: argparse.Namespace, folder: Path) -
         due = (replace(each, deadline_s=each.at_s + 3600 * given.due_hours) for each in scenario.requests)
         scenario = replace(scenario, requests=tuple(due))
     with crowd.crowded_lab(scenario, fleet.SPEEDUP, folder) as lab:
-        text, hops = asyncio.run(play(lab, scenario, kill=given.kill))
+        text, hops = asyncio.run(play(lab, scenario, given))
         print(f"{sites} sites, {requests} requests\n{text}")
         assert not bugs(lab), bugs(lab)
         loads = targets.leader_loads(map(lab.layout.log, lab.names.controllers))[-3:]
@@ -103,6 +137,8 @@ def main() -> None:
     parser.add_argument("--minutes", type=float, default=4)
     parser.add_argument("--due-hours", type=float, help="of every request, at ten times the speed")
     parser.add_argument("--kill", action="store_true", help="the leader, on the way")
+    parser.add_argument("--poll", action="store_true", help="users look at their requests, as in a replay")
+    parser.add_argument("--starve", type=int, metavar="RIVALS", help="for the leader's core, in the second minute")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--folder", type=Path, help="keep the logs here")
     parser.add_argument("--plot", type=Path)

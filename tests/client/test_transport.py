@@ -1,5 +1,6 @@
 import asyncio
 import socket
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import psutil
@@ -30,6 +31,21 @@ async def test_a_frozen_controller_is_raced_with_the_same_key_and_then_avoided(
     await client.submit(SUBMISSION)
     assert fakes.calls[0][0] != "one"
     assert fakes.calls[0][1] != key
+
+
+async def test_a_controller_that_answers_other_calls_is_raced_only_much_later(
+    fakes: Fakes, client: AsyncClient, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(transport, "SLOW_S", 2.0)
+    fakes.all(answering(view()))
+    fakes.behaviours["one"] = in_turn(frozen, answering(view()))
+    began_s, slow = time.monotonic(), asyncio.create_task(client.submit(SUBMISSION))
+    while not slow.done():
+        if fakes.calls:
+            await client.get("r1")
+        await asyncio.sleep(0.05)
+    assert await slow == view()
+    assert time.monotonic() - began_s >= 2
 
 
 async def test_it_goes_straight_to_the_leader_once_told(fakes: Fakes, client: AsyncClient) -> None:

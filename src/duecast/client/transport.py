@@ -1,7 +1,8 @@
 """Gets one call answered by whichever controller can, within the promised time.
 
 Every call that changes anything carries an idempotency key, so it is safe to have it on its way to several
-controllers at once. That is how a frozen controller is told from a slow one: it is not, both are raced.
+controllers at once. That is how a frozen controller is told from a slow one: it is not, both are raced,
+unless the slow one is answering other calls.
 """
 
 import asyncio
@@ -9,6 +10,7 @@ import math
 import ssl
 import time
 from collections.abc import Mapping, Sequence
+from contextlib import suppress
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -22,6 +24,10 @@ from duecast.net.tls import abort, identity
 
 PATIENCE_S = protocol.ANSWER_S - 0.5
 RETRY_S = 0.2
+CROWD, CROWDED_HEDGE_S = 32, 2.5
+"""With many calls under way we bear a longer silence, up to about the time in which a frozen leader is replaced."""
+SLOW_S = 7.0
+"""After this another controller is asked in any case, since only this one connection may have died."""
 SHUN_S = 30.0
 """A controller that stayed silent is asked last for this long, even if it leads: only we may be cut off from it."""
 CONNECTIONS = 256
@@ -82,6 +88,8 @@ class Transport:
             raise Invalid("authority", f"cannot load {authority} ({error})") from None
         self._addresses, self._identities, self._token = list(addresses), identities, token
         self._shunned_until_s: dict[str, float] = {}
+        self._answered_s: dict[str, float] = {}
+        self._under_way = 0
         self._session: aiohttp.ClientSession | None = None
         self._clock_offset_s = time.time() - time.monotonic()
         self.last_call_s = 1.0
@@ -98,11 +106,13 @@ class Transport:
     async def ask(self, call: Call) -> Reply:
         race = _Race(call, asyncio.get_running_loop().create_future())
         racing = asyncio.create_task(self._race(race))
+        self._under_way += 1
         try:
             await asyncio.wait((race.answer, racing), timeout=PATIENCE_S, return_when=asyncio.FIRST_COMPLETED)
             if racing.done():
                 racing.result()
         finally:
+            self._under_way -= 1
             racing.cancel()
             await asyncio.wait((racing,))
         if not race.answer.done():
@@ -120,13 +130,22 @@ class Transport:
             for address in tuple(self._addresses):
                 failed = asyncio.Event()
                 attempts.create_task(self._keep_asking(address, race, failed))
-                try:
-                    async with asyncio.timeout(protocol.HEDGE_S):
-                        await failed.wait()
-                except TimeoutError:
-                    if race.throttled:  # all roads lead to the same leader, which asked us to slow down
-                        await failed.wait()
+                await self._bear_with(address, failed)
+                if race.throttled:  # all roads lead to the same leader, which asked us to slow down
+                    await failed.wait()
                 self._shunned_until_s[address] = time.monotonic() + SHUN_S
+
+    async def _bear_with(self, address: str, failed: asyncio.Event) -> None:
+        """One that answers our other calls is only slow. Every call that is raced costs the leader a TLS handshake."""
+        heard_s = asked_s = time.monotonic()
+        while not failed.is_set():
+            silence_s = min(protocol.HEDGE_S * (1 + self._under_way / CROWD), CROWDED_HEDGE_S)
+            heard_s = max(heard_s, self._answered_s.get(address, heard_s))
+            if (left_s := min(heard_s + silence_s, asked_s + SLOW_S) - time.monotonic()) <= 0:
+                return
+            with suppress(TimeoutError):
+                async with asyncio.timeout(left_s):
+                    await failed.wait()
 
     async def _keep_asking(self, address: str, race: _Race, failed: asyncio.Event) -> None:
         race.troubles[address] = "no answer"
@@ -168,6 +187,7 @@ class Transport:
             return Reply(response.status, response.headers, await response.read())
 
     def _accept(self, address: str, reply: Reply, race: _Race) -> None:
+        self._answered_s[address] = time.monotonic()
         if race.answer.done():
             return
         race.answer.set_result(reply)
