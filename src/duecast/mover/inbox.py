@@ -5,14 +5,15 @@ import contextlib
 import time
 from collections import deque
 from collections.abc import Callable
+from concurrent.futures import Future
 from functools import partial
 
 from duecast.model.units import format_size
 from duecast.mover.core.stock import Claim
 from duecast.mover.keeper import Keeper, on
 from duecast.mover.protocol import MANIFEST, Piece
-from duecast.mover.store.interface import BLOCK_BYTES, Copy, Overtaken
-from duecast.mover.writer import Arrival, Load, commit_batch, write_batch
+from duecast.mover.store.interface import BLOCK_BYTES, Overtaken
+from duecast.mover.writer import Arrival, Load, confirm_batch, place_batch, write_batch
 
 MAX_WAITING_BYTES = 64 << 20
 """Beyond this, links are not read until the disk has caught up."""
@@ -70,33 +71,36 @@ class Inbox:
             self._work.clear()
             loads, self._loads = list(self._loads.values()), {}
             wanted = [load for load in loads if self._is_wanted(load.arrival)]
-            verified = await on(keeper.threads.write, partial(self._write, wanted))
+            commit = await on(keeper.threads.write, partial(self._write, wanted))
             ended = [load.arrival for load in loads if load.last]
-            if verified:
+            if commit:
                 if committing:
                     await committing
-                committing = keeper.spawn(self._commit(verified, ended))
+                committing = keeper.spawn(self._commit(commit, ended))
             else:
                 self._settle_all(ended)
             self._waiting_bytes -= sum(len(piece) for load in loads for piece in load.pieces)
             self._drained.set()
 
-    def _write(self, loads: list[Load]) -> dict[Copy, list[Arrival]]:
-        """Returns what is still to be committed."""
+    def _write(self, loads: list[Load]) -> Future[None] | None:
+        """Returns the commit, if that is still under way. A verified chunk does not wait for an earlier one's sync."""
         keeper = self._keeper
         verified = write_batch(loads, keeper.store, self._core.intake.pulse)
-        if keeper.store.spools:
-            return verified
-        self._commit_now(verified)
-        return {}
+        place = partial(place_batch, verified, keeper.record, self._core.site)
 
-    def _commit_now(self, verified: dict[Copy, list[Arrival]]) -> None:
-        commit_batch(verified, self._keeper.record, self._core.site)
+        def confirm(placed: Callable[[], None]) -> None:
+            placed()
+            confirm_batch(verified, keeper.record)
 
-    async def _commit(self, verified: dict[Copy, list[Arrival]], ended: list[Arrival]) -> None:
+        if verified and keeper.store.spools:
+            return keeper.threads.commit.submit(confirm, keeper.threads.place.submit(place).result)
+        confirm(place)
+        return None
+
+    async def _commit(self, commit: Future[None], ended: list[Arrival]) -> None:
         self._committing = len(ended)
         self._tell_room()
-        await on(self._keeper.threads.commit, partial(self._commit_now, verified))
+        await asyncio.shield(asyncio.wrap_future(commit))  # or what was placed would be left open
         self._committing = 0
         self._settle_all(ended)
 

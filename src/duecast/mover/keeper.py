@@ -27,7 +27,8 @@ class Threads:
 
     def __init__(self) -> None:
         self.write = ThreadPoolExecutor(1, "write")  # one, so that writes and removals keep their order
-        self.commit = ThreadPoolExecutor(1, "commit")  # only for a store that spools
+        self.place = ThreadPoolExecutor(1, "place")  # this and the next only for a store that spools
+        self.commit = ThreadPoolExecutor(1, "commit")
         self.read = ThreadPoolExecutor(4, "read")
         self.bucket = ThreadPoolExecutor(16, "bucket")  # so that a bucket that hangs holds up no read from the disk
         self.land = ThreadPoolExecutor(4, "land")

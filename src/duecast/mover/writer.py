@@ -43,7 +43,7 @@ class Load(NamedTuple):
 
 
 def write_batch(loads: list[Load], store: Store, pulse: Pulse) -> dict[Copy, list[Arrival]]:
-    """Returns the chunks that are now verified. Like `commit_batch`, it leaves the outcome in each arrival."""
+    """Returns the chunks that are now verified. Like the later steps, it leaves the outcome in each arrival."""
     verified: defaultdict[Copy, list[Arrival]] = defaultdict(list)
     for arrival, pieces, last in loads:
         try:
@@ -61,16 +61,28 @@ def write_batch(loads: list[Load], store: Store, pulse: Pulse) -> dict[Copy, lis
     return verified
 
 
-def commit_batch(verified: dict[Copy, list[Arrival]], record: Record, site: str) -> None:
-    """All are placed before the first is confirmed, which takes longer: only what is placed outlasts the mover."""
-    recorded = {copy: _place(copy, arrivals, record, site) for copy, arrivals in verified.items()}
-    for copy, chunks in recorded.items():
+def place_batch(verified: dict[Copy, list[Arrival]], record: Record, site: str) -> None:
+    """Only what is placed outlasts the mover. It is recorded now: a chunk that a crash leaves held has its line."""
+    for copy, arrivals in verified.items():
+        try:
+            copy.place(_chunks(arrivals))
+        except OSError as error:
+            for arrival in arrivals:
+                arrival.error = error
+        else:
+            for arrival in arrivals:
+                record.write("transfer", _describe(arrival, site))
+
+
+def confirm_batch(verified: dict[Copy, list[Arrival]], record: Record) -> None:
+    for copy, arrivals in verified.items():
+        chunks = _chunks(arrivals)
         try:
             copy.confirm(chunks)
         except OSError as error:
             if not isinstance(error, Overtaken):  # or else it is for whoever overtook to say what is gone
                 record.dropped(copy.stored.dataset.id, chunks)
-            for arrival in verified[copy]:
+            for arrival in arrivals:
                 arrival.error = arrival.error or error
 
 
@@ -95,18 +107,8 @@ def _take_chunk(arrival: Arrival, copy: Copy, pieces: list[memoryview], last: bo
     return last and not arrival.corrupt
 
 
-def _place(copy: Copy, arrivals: list[Arrival], record: Record, site: str) -> Chunks:
-    """Returns the chunks to confirm. They are recorded first: one that a crash leaves held must have its line."""
-    chunks = sum({1 << arrival.claim.chunk for arrival in arrivals})
-    try:
-        copy.place(chunks)
-    except OSError as error:
-        for arrival in arrivals:
-            arrival.error = error
-        return 0
-    for arrival in arrivals:
-        record.write("transfer", _describe(arrival, site))
-    return chunks
+def _chunks(arrivals: list[Arrival]) -> Chunks:
+    return sum({1 << arrival.claim.chunk for arrival in arrivals if not arrival.error})
 
 
 def _describe(arrival: Arrival, site: str) -> dict[str, object]:

@@ -197,10 +197,13 @@ async def test_a_neighbours_mover_that_hangs_holds_up_no_call_and_is_called_last
     assert (mover, dialer.choices["a"].in_order(rank, time.monotonic())) == ("a", ["a", "a.2"])
 
 
-async def test_a_chunk_that_a_follower_has_written_when_it_freezes_is_not_fetched_again(
+async def test_the_chunks_that_a_follower_has_verified_when_it_freezes_in_a_sync_are_not_fetched_again(
     rig: Rig, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     def freeze(copy: FollowerCopy, chunks: int) -> None:
+        give_up_s = time.monotonic() + 5
+        while len(list(copy.folder.glob(f"arrived/*{copy._suffix}"))) < 2 and not frozen.wait(0.01):
+            assert time.monotonic() < give_up_s, "the next chunk is waiting for this one's sync"
         frozen.set()
         woken.wait(20)
         go_on(copy, chunks)
@@ -209,12 +212,8 @@ async def test_a_chunk_that_a_follower_has_written_when_it_freezes_is_not_fetche
         if not frozen.is_set() or woken.is_set():
             await really_send(follower, message)
 
-    frozen, woken, go_on, really_send = (
-        threading.Event(),
-        threading.Event(),
-        FollowerCopy.confirm,
-        Follower._send,
-    )
+    frozen, woken = threading.Event(), threading.Event()
+    go_on, really_send = FollowerCopy.confirm, Follower._send
     dataset = await rig.publish_noise("b", 1_000_000)
     monkeypatch.setattr(FollowerCopy, "confirm", freeze)
     monkeypatch.setattr(Follower, "_send", send)

@@ -11,6 +11,7 @@ waits in the mover's own spool until it is verified. What reaches the parts is r
 
 import itertools
 import os
+import threading
 import uuid
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import AbstractContextManager, ExitStack, contextmanager, suppress
@@ -58,6 +59,7 @@ class SharedCopy(DiskCopy):
         super().__init__(store, manifest, scratch, buckets)
         self._spool, self._arrived = spool, self.folder / ARRIVED
         self._suffix = f".{uuid.uuid4().hex}"
+        self._placing = threading.RLock()  # one thread may place while another confirms
         self._placed: Chunks = 0
         self._unsynced: dict[int, int] = {}  # the open file of each part that they are in
 
@@ -75,7 +77,7 @@ class SharedCopy(DiskCopy):
 
     def place(self, chunks: Chunks) -> None:
         """The folder of marks is opened first, and is replaced when the parts are deleted. No hint outlives them."""
-        with ExitStack() as taken, _unless_gone():
+        with self._placing, ExitStack() as taken, _unless_gone():
             whole = {chunk: taken.enter_context(self._spool.take((self, chunk))) for chunk in members(chunks)}
             self.check_in_use()
             with opened(self._arrived, FOLDER) as marks:
@@ -86,7 +88,8 @@ class SharedCopy(DiskCopy):
                         self._placed |= 1 << chunk
 
     def confirm(self, chunks: Chunks) -> None:
-        placed, self._placed = chunks & self._placed, 0
+        with self._placing:
+            placed, self._placed = chunks & self._placed, self._placed & ~chunks
         self._sync_parts()
         if placed:
             with _unless_gone():
@@ -94,12 +97,14 @@ class SharedCopy(DiskCopy):
 
     def _sync_parts(self) -> None:
         """Through the descriptors that wrote, since only those are sure to hear of a failure."""
-        files, self._unsynced = self._unsynced, {}
+        with self._placing:
+            files, self._unsynced = self._unsynced, {}
         try:
             for file in files.values():
                 os.fdatasync(file)
         except OSError:
-            self._placed = 0
+            with self._placing:
+                self._placed = 0
             raise
         finally:
             for file in files.values():
