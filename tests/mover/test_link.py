@@ -9,7 +9,7 @@ from hypothesis import strategies as st
 
 from duecast.model.errors import Invalid
 from duecast.mover import protocol
-from duecast.mover.link import Link
+from duecast.mover.link import LinkSocket
 from duecast.mover.protocol import MAX_FRAME_BYTES, Piece
 from duecast.net import tls
 from duecast.net.sockets import connect
@@ -31,7 +31,7 @@ class Sink(asyncio.Transport):
 
 
 async def frames_in(stream: bytes, step_bytes: int) -> tuple[list[bytes], Exception]:
-    link, transport, frames = Link("a"), Sink(), list[bytes]()
+    link, transport, frames = LinkSocket("a"), Sink(), list[bytes]()
     link.connection_made(transport)
     while stream and not transport.aborted:
         buffer = link.get_buffer(-1)
@@ -88,7 +88,7 @@ async def test_it_talks_with_an_ordinary_websocket_server(tmp_path_factory: pyte
             await socket.send_bytes(frame.data)
         return socket
 
-    rig, app, link = Rig(tmp_path_factory.mktemp("rig"), "a-b"), web.Application(), Link("a")
+    rig, app, link = Rig(tmp_path_factory.mktemp("rig"), "a-b"), web.Application(), LinkSocket("a")
     folder, address = rig.cluster.certificates, ("127.0.0.1", rig.ports["a"])
     app.router.add_get("/v1/link", echo)
     await (runner := web.AppRunner(app)).setup()

@@ -16,7 +16,7 @@ from yarl import URL
 from duecast.config import Cluster, split_address
 from duecast.mover.core.callers import Choice
 from duecast.mover.core.timing import Timing
-from duecast.mover.link import PATH, Link
+from duecast.mover.link import PATH, LinkSocket
 from duecast.mover.protocol import MAX_FRAME_BYTES
 from duecast.net import patches, tls
 from duecast.net.sockets import connect
@@ -36,7 +36,7 @@ class Dialer:
             for name in cluster.topology.neighbours()[self._site]
         }
 
-    async def any_link(self, name: str, rank: int) -> tuple[str, Link]:
+    async def any_link(self, name: str, rank: int) -> tuple[str, LinkSocket]:
         """To whichever of the neighbour's movers answers first, the best having a head start.
 
         So a frozen one holds up nothing. One that refuses is called again, since it may only be changing its lead.
@@ -44,7 +44,7 @@ class Dialer:
         movers, silence_s = self.choices[name].in_order(rank, time.monotonic()), self._cluster.settings.silence_s
         if len(movers) == 1:
             return movers[0], await self.link(name, movers[0], silence_s)
-        answers: list[tuple[str, Link]] = []
+        answers: list[tuple[str, LinkSocket]] = []
 
         async def call(turn: int, mover: str) -> None:
             await asyncio.sleep(turn * min(2 * self._beat_s, silence_s / 2 / len(movers)))
@@ -63,10 +63,10 @@ class Dialer:
             for _, spare in answers:
                 spare.abort()
 
-    async def link(self, name: str, mover: str, patience_s: float) -> Link:
+    async def link(self, name: str, mover: str, patience_s: float) -> LinkSocket:
         """To this one of the neighbour's movers."""
         address, identity = self._cluster.address_over_link(mover, self._site), tls.identity("site", name)
-        link = Link(identity, str(URL.build(path=PATH, query=self._query)))
+        link = LinkSocket(identity, str(URL.build(path=PATH, query=self._query)))
         with self._noting_failure(name, mover):
             async with asyncio.timeout(patience_s):
                 await connect(address, self._context, identity, link)
@@ -119,13 +119,13 @@ def is_acknowledged(connection: ClientWebSocketResponse) -> bool:
     return False
 
 
-async def cut(connection: Link | ClientWebSocketResponse | web.WebSocketResponse) -> None:
+async def cut(connection: LinkSocket | ClientWebSocketResponse | web.WebSocketResponse) -> None:
     """Ends a connection without waiting for a peer that may be gone, and drops what is still queued for it."""
     with contextlib.suppress(OSError, AttributeError):  # the latter is how a TLS transport says that it is closed
         if raw := connection.get_extra_info("socket"):
             raw.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
             raw.shutdown(socket.SHUT_RDWR)
-    if isinstance(connection, Link):
+    if isinstance(connection, LinkSocket):
         connection.abort()
     elif isinstance(connection, ClientWebSocketResponse) or connection.prepared:  # or it left during the handshake
         await at_most(0.1, connection.close())

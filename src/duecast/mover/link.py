@@ -43,7 +43,7 @@ async def send_frame(request: web.Request, head: bytes, tail: bytes | memoryview
     await request.writer.drain()
 
 
-class Link(asyncio.BufferedProtocol):
+class LinkSocket(asyncio.BufferedProtocol):
     """The receiver's end. It always knows how many bytes come next, and offers a buffer for just those."""
 
     _transport: asyncio.Transport

@@ -173,7 +173,9 @@ class Mover:
             "obeying": core.obeying,
             "free_bytes": self._inbox.free_bytes,
             "will_miss": [
-                call for call in core.last_calls.values() if call.request not in core.stocks[call.dataset].checked_for
+                call
+                for call in core.last_calls.raised.values()
+                if call.request not in core.stocks[call.dataset].checked_for
             ],
             "links": {
                 name: {"connected": inlet.connected, "rate_bps": inlet.rate_bps, "asked": len(inlet.claims)}

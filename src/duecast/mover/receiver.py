@@ -10,7 +10,7 @@ from duecast.mover import protocol
 from duecast.mover.core.state import MoverCore
 from duecast.mover.dialer import Dialer, cut
 from duecast.mover.inbox import Inbox
-from duecast.mover.link import Link
+from duecast.mover.link import LinkSocket
 from duecast.mover.protocol import Filler, Have, Piece, Pong, Refusal, ToReceiver, ToSender
 from duecast.mover.wire import Wire
 from duecast.net.tasks import first_to_end
@@ -75,7 +75,7 @@ class Receiver:
             if self._core.intake.inlets[self._neighbour].needed:
                 return
 
-    async def _use(self, socket: Link) -> None:
+    async def _use(self, socket: LinkSocket) -> None:
         self._act()  # nothing that was meant for the last connection may go over this one
         self._unsent, self._hung_up = asyncio.Queue(MAX_UNSENT), asyncio.Event()
         self._core.intake.connected(self._neighbour, time.monotonic())
@@ -91,11 +91,11 @@ class Receiver:
             await cut(socket)
         self._act()
 
-    async def _speak(self, socket: Link) -> None:
+    async def _speak(self, socket: LinkSocket) -> None:
         while True:
             await socket.send(protocol.encode(await self._unsent.get()))
 
-    async def _listen(self, socket: Link) -> None:
+    async def _listen(self, socket: LinkSocket) -> None:
         wire = Wire(socket.get_extra_info("socket"))
         while (frame := await socket.receive()) and not self._hung_up.is_set():
             self._charge(self._neighbour, wire.take_sent_bytes())

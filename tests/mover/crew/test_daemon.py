@@ -19,7 +19,7 @@ from duecast.mover.crew.follower import Follower
 from duecast.mover.crew.seat import Seat
 from duecast.mover.crew.stores import FollowerStore
 from duecast.mover.dialer import Dialer
-from duecast.mover.link import Link
+from duecast.mover.link import LinkSocket
 from duecast.mover.store.disk import open_store
 from duecast.mover.store.lead_copy import LeadCopy
 from duecast.mover.store.shared import FollowerCopy, SharedCopy
@@ -266,7 +266,7 @@ async def test_a_lead_that_has_been_replaced_and_does_not_know_it_yet_gives_no_f
 async def test_a_connection_that_only_crawls_is_made_again_to_the_same_mover(
     rig: Rig, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    async def note(dialer: Dialer, name: str, mover: str, patience_s: float) -> Link:
+    async def note(dialer: Dialer, name: str, mover: str, patience_s: float) -> LinkSocket:
         called.append((dialer.mover, mover))
         return await link(dialer, name, mover, patience_s)
 

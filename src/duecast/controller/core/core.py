@@ -61,6 +61,7 @@ class Core:
         self._catalogue = Catalogue(planner, self._sites, self._orders, self._outbox, saved)
         self._doubt = Doubt(planner, self._outbox, saved)
         self._requests = Requests(planner, self._sites, self._orders, self._outbox, self._unsaid, self._doubt)
+        self._warnings = self._requests.warnings
         self._replanner = Replanner(planner, self._sites, self._capacity, self._orders, self._requests)
         self._answers = Answers(planner, self._capacity, self._sites, self._requests.by_id)
         self._requests.restore(saved)
@@ -178,8 +179,8 @@ class Core:
         self._links.check_confirmations(now_s)
         if self.takes_newcomers(now_s):
             self.decide_inherited(now_s)
-        self._requests.end_doubts(now_s)
-        self._requests.make_last_calls(now_s, delay_s)
+        self._warnings.end_doubts(now_s)
+        self._warnings.make_last_calls(now_s, delay_s)
 
     def work(self, now_s: float) -> bool:
         """One small step of a replan. Returns False when there is nothing to do."""
@@ -207,7 +208,7 @@ class Core:
 
     def last_call_is_put_off(self, request_id: str) -> bool:
         """It must not be shown meanwhile, since it would look safe."""
-        return request_id in self._requests.last_calls.put_off
+        return request_id in self._warnings.last_calls.put_off
 
     def decide_inherited(self, now_s: float) -> None:
         """For a caller that can wait no longer: decides on what is known by now."""
@@ -218,7 +219,7 @@ class Core:
     @property
     def next_last_call_s(self) -> float:
         """For a caller that does not tick all the time."""
-        return min(self._requests.last_calls.next_s, self._doubt.next_end_s)
+        return min(self._warnings.last_calls.next_s, self._doubt.next_end_s)
 
     def drain(self, now_s: float) -> Output:
         for promise in self.planner.changed:
@@ -271,7 +272,7 @@ class Core:
         return next((mover.name for mover in state.movers if mover.state == "leads"), site), state.boot
 
     def status(self, now_s: float) -> api.Status:
-        planner, troubled = self.planner, self._requests.troubled.values()
+        planner, troubled = self.planner, self._warnings.troubled.values()
         will_miss = sum(bool(record.warned) for record in troubled)
         return api.Status(
             now=as_datetime(now_s),

@@ -19,13 +19,8 @@ class Replanner:
     def __init__(
         self, planner: Planner, sites: Sites, capacity: Capacity, orders: OrderBook, requests: Requests
     ) -> None:
-        self._planner, self._sites, self._capacity, self._orders, self._requests = (
-            planner,
-            sites,
-            capacity,
-            orders,
-            requests,
-        )
+        self._planner, self._sites, self._capacity = planner, sites, capacity
+        self._orders, self._requests = orders, requests
         self._steps: Iterator[None] | None = None
         self._slot: int | None = None
         """In which the last replan began."""
@@ -84,7 +79,7 @@ class Replanner:
         yield from release(planner, stale, unordered=set(self._requests.undecided))
         outcome = yield from repair(planner, after_fault=faults > self._faults_repaired)
         self._requests.decide_inherited(self._now_s)
-        self._requests.review(outcome, self._now_s)
+        self._requests.warnings.review(outcome, self._now_s)
         self._faults_repaired = faults
         if not self.repairing:
             self.repairing_since_s, self._depleted = math.inf, set()

@@ -1,24 +1,21 @@
-"""The life of a request after its answer: complete, at risk, will miss, back on track, cancelled, forgotten."""
+"""The life of a request after its answer: complete, cancelled or forgotten. What goes wrong is for `warning`."""
 
 from collections import Counter, defaultdict, deque
 from collections.abc import Iterator, Mapping
 
 from duecast.controller.core.doubt import Doubt
-from duecast.controller.core.last_calls import LastCalls
-from duecast.controller.core.obstacles import Obstacles, in_hindsight
 from duecast.controller.core.order_book import OrderBook
 from duecast.controller.core.records import Outbox, PlanRecord, RequestRecord, plan_from, plan_record, saved_in
 from duecast.controller.core.sites import Sites
 from duecast.controller.core.unsaid import Unsaid
-from duecast.controller.core.views import estimate_s
+from duecast.controller.core.warning import Warnings
 from duecast.model.api import Refusal, RequestState
 from duecast.model.errors import Invalid
 from duecast.model.orders import Duty, Holding
 from duecast.model.units import format_duration
-from duecast.planner.causes import why_not_landed, with_a_fault
 from duecast.planner.planner import Planner
 from duecast.planner.plans import Promise
-from duecast.planner.repair import Outcome, is_hopeless
+from duecast.planner.repair import is_hopeless
 
 MOST_ENDED = 100_000
 """Requests that are remembered after their end, however young."""
@@ -36,11 +33,9 @@ class Requests:
         self.by_key: dict[tuple[str, str], RequestRecord] = {}
         self.active: defaultdict[str, list[RequestRecord]] = defaultdict(list)
         """For each dataset."""
-        self.troubled: dict[str, RequestRecord] = {}
-        """The active ones that are at risk or will miss."""
         self.owed_bytes: Counter[str] = Counter()
         """For each tenant, size times the destinations that have not landed."""
-        self._doubt, self.last_calls = doubt, LastCalls(planner, sites)
+        self.warnings = Warnings(planner, sites, orders, outbox, unsaid, doubt, self.by_id)
         self._ended: deque[RequestRecord] = deque()
 
     def restore(self, saved: Mapping[str, bytes]) -> None:
@@ -62,7 +57,7 @@ class Requests:
         # One that has had more news than its yes cannot become a plain no.
         inherited, promises = self._unsaid.inherited.items(), self._planner.promises
         self._unsaid.inherited = {
-            id_: event for id_, event in inherited if id_ in promises and id_ not in self.troubled
+            id_: event for id_, event in inherited if id_ in promises and id_ not in self.warnings.troubled
         }
 
     @property
@@ -110,7 +105,7 @@ class Requests:
             if record.completed_s or not self._is_lost(promise):
                 self._orders.hasten(promise)
                 self._unsaid.fresh[id_] = event
-                self.last_calls.watch(record)
+                self.warnings.last_calls.watch(record)
             else:
                 record.promised_s, record.refusal = None, LAPSED
                 self._outbox.retell(event, "refused", f"{record.summary}: {LAPSED.reason}")
@@ -128,9 +123,7 @@ class Requests:
 
     def _activate(self, record: RequestRecord) -> None:
         self.active[record.dataset.id].append(record)
-        self.last_calls.watch(record)
-        self._doubt.watch(record)
-        self._note_trouble(record)
+        self.warnings.watch(record)
         self._orders.pin(record.dataset, self._planner.holdings[record.dataset.id])
         for site in record.waiting:
             self._owe(record, site, 1)
@@ -171,11 +164,8 @@ class Requests:
                 self._owe(record, site, -1)
                 self._save(record)
                 if len(record.completed_s) == len(record.destinations):
-                    self.end(
-                        record,
-                        "complete_late" if max(record.completed_s.values()) > record.due_s else "complete",
-                        now_s,
-                    )
+                    late = max(record.completed_s.values()) > record.due_s
+                    self.end(record, "complete_late" if late else "complete", now_s)
 
     def end(self, record: RequestRecord, state: RequestState, now_s: float) -> None:
         record.state, record.ended_s, dataset = state, now_s, record.dataset.id
@@ -192,83 +182,9 @@ class Requests:
             self._orders.dismiss(dataset)
             self._sites.unpin(dataset)
 
-    def review(self, outcome: Outcome, now_s: float) -> None:
-        """Tell what a repair has lost and won back."""
-        promises, down, obstacles = self._planner.promises, self._planner.down, Obstacles(self._planner, self._sites)
-        # A promise to a site that is down is at risk even while its bookings lie too far ahead to be damaged.
-        stranded = [promise for promise in promises.values() if not promise.destinations.isdisjoint(down)]
-        for id_ in dict.fromkeys([*(promise.id for promise in (*outcome.damaged, *stranded)), *self.troubled]):
-            if promise := promises.get(id_):
-                self._review(self.by_id[id_], promise, promise in outcome.at_risk, obstacles, now_s)
-
-    def end_doubts(self, now_s: float) -> None:
-        for id_ in self._doubt.take_ended(now_s):
-            if (promise := self._planner.promises.get(id_)) and promise.given_up:
-                self._review(self.by_id[id_], promise, True, Obstacles(self._planner, self._sites), now_s)
-
-    def _review(
-        self, record: RequestRecord, promise: Promise, at_risk: bool, obstacles: Obstacles, now_s: float
-    ) -> None:
-        names, before = self._planner.backbone.names, _standing(record)
-        down, in_doubt = sorted(promise.destinations & self._planner.down), self._doubt.covers(record, promise, now_s)
-        for site in sorted(promise.destinations):
-            if site not in promise.plan.served:
-                if not in_doubt:
-                    self._warn(record, site, promise.cause_at(site), obstacles, now_s)
-            elif (
-                names[site] in record.warned
-                and now_s < record.due_s - self._planner.settings.round_s
-                and site not in down
-            ):
-                del record.warned[names[site]]
-                self._outbox.tell(now_s, "on_track", "it fits again", request=record.id, site=names[site])
-            self._update_obstacle(record, site, obstacles, now_s)
-        cause = in_hindsight(self._planner, promise.cause)
-        record.risk = f"site {names[down[0]]} is down" if down else cause if at_risk or in_doubt else None
-        if record.risk and not before[1]:
-            self._outbox.tell(now_s, "at_risk", record.risk, request=record.id)
-        elif not record.risk and not record.warned and (before[1] or record.id not in self.troubled):
-            self._outbox.tell(
-                now_s, "repaired", f"has a whole plan again, after: {promise.cause or before[1]}", request=record.id
-            )
-        if _standing(record) != before:
-            self._save(record)
-
-    def _update_obstacle(self, record: RequestRecord, site: int, obstacles: Obstacles, now_s: float) -> None:
-        """A warning is given again when something new is in the way, since that is what an operator must mend."""
-        name, served = self._planner.backbone.names[site], site in self._planner.promises[record.id].plan.served
-        obstacle = obstacles.before(record, site) if name in record.warned or not served else None
-        earlier = record.obstacles.pop(name, None)
-        if obstacle:
-            record.obstacles[name] = obstacle
-        if obstacle and obstacle != earlier and name in record.warned:
-            self._outbox.tell(now_s, "will_miss", obstacle, request=record.id, site=name)
-
-    def _warn(self, record: RequestRecord, site: int, cause: str, obstacles: Obstacles, now_s: float) -> None:
-        name = self._planner.backbone.names[site]
-        if name not in record.warned and record.id not in self._unsaid.inherited:
-            planner, expected_s = self._planner, None
-            cause = with_a_fault(planner, site, cause)
-            record.warned[name] = cause = (
-                f"site {name} is down" if site in planner.down else in_hindsight(planner, cause)
-            )
-            if obstacle := obstacles.before(record, site):
-                record.obstacles[name] = obstacle
-                cause = obstacle if cause in obstacle else f"{obstacle}; before that, {cause}"
-            else:
-                record.obstacles.pop(name, None)
-                expected_s = estimate_s(planner, self._orders.fill, planner.promises[record.id], site, now_s)
-            self._outbox.tell(now_s, "will_miss", cause, request=record.id, site=name, estimate_s=expected_s)
-            self._save(record)
-
-    def make_last_calls(self, now_s: float, delay_s: float) -> None:
-        obstacles = Obstacles(self._planner, self._sites)
-        for promise, site in self.last_calls.take(now_s, delay_s):
-            self._warn(self.by_id[promise.id], site, why_not_landed(self._planner, promise, site), obstacles, now_s)
-
     def forget_old(self, now_s: float) -> None:
         keep_s = self._planner.settings.keep_s
-        for record in [record for record in self.troubled.values() if record.due_s + keep_s < now_s]:
+        for record in [record for record in self.warnings.troubled.values() if record.due_s + keep_s < now_s]:
             self._outbox.tell(now_s, "cancelled", f"still not landed {format_duration(keep_s)} late", request=record.id)
             self.end(record, "cancelled", now_s)
         while self._ended and (len(self._ended) > MOST_ENDED or (self._ended[0].ended_s or 0) + keep_s < now_s):
@@ -287,17 +203,7 @@ class Requests:
 
     def _save(self, record: RequestRecord) -> None:
         self._outbox.save("request", record.id, record)
-        self._note_trouble(record)
-
-    def _note_trouble(self, record: RequestRecord) -> None:
-        if record.state == "active" and (record.risk or record.warned):
-            self.troubled[record.id] = record
-        else:
-            self.troubled.pop(record.id, None)
-
-
-def _standing(record: RequestRecord) -> tuple[object, ...]:
-    return dict(record.warned), record.risk, record.doubt_until_s, dict(record.obstacles)
+        self.warnings.note(record)
 
 
 def age_rank(record: RequestRecord) -> tuple[int, str]:

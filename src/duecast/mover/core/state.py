@@ -1,11 +1,8 @@
 """All of a mover's decisions: which orders stand, what to land, free and report, and when to raise a miss.
 
 Tell it what happened (what neighbours do goes to its `intake`), then carry out what `drain` returns. `now_s` is
-always the mover's own monotonic clock. The leader's clock, on which orders are written, is that plus an offset.
+always the mover's own monotonic clock.
 """
-
-import heapq
-from collections import deque
 
 from msgspec.structs import replace
 
@@ -13,14 +10,14 @@ from duecast.model.errors import Invalid
 from duecast.model.orders import Holding, Inventory, Orders, Pull, rate_at
 from duecast.model.settings import Settings
 from duecast.mover.core.callers import Callers
-from duecast.mover.core.instructions import Free, Instruction, Land, LastCall
+from duecast.mover.core.clock import MAX_CLOCK_S, LeaderClock
+from duecast.mover.core.instructions import Free, Instruction, Land
 from duecast.mover.core.intake import Intake
+from duecast.mover.core.last_calls import LastCalls
 from duecast.mover.core.schedule import Schedule
 from duecast.mover.core.stock import Stock, Stored
 from duecast.mover.core.timing import Timing
 from duecast.mover.core.troubles import Troubles
-
-MAX_CLOCK_S = 1e12
 
 
 def _check(orders: Orders) -> None:
@@ -48,7 +45,7 @@ class MoverCore:
         self._boot, self.nominal_bps = boot, neighbours
         self.stocks: dict[str, Stock] = {}
         self.orders: Orders | None = None
-        self.last_calls: dict[str, LastCall] = {}
+        self.last_calls = LastCalls(settings, self.stocks)
         self._out: list[Instruction] = []
         self.intake = Intake(list(neighbours), settings, self.stocks, self._out, now_s)
         self.callers = Callers(settings)
@@ -57,10 +54,8 @@ class MoverCore:
         self.rank = 0
         self._schedule = Schedule(settings, self.intake.inlets, self.stocks, self._out)
         self._fresh = False  # the orders came from a controller, not from the disk
-        self._offsets_s: deque[float] = deque(maxlen=8)
-        self._heard_beat = 0.0
+        self._clock = LeaderClock(settings.heartbeat_s)
         self._promised: dict[str, frozenset[str]] = {}  # for each dataset, the requests that name this site
-        self._promises: list[tuple[float, str, str]] = []  # a heap of (promised_s, request, dataset)
         self._landing: dict[str, frozenset[str]] = {}  # and those of them that were known when its landing began
         self._land_again_s: dict[str, float] = {}
         self._removals: set[str] = set()  # one that finds a landing under way waits for its end
@@ -80,19 +75,10 @@ class MoverCore:
     # Orders and time.
 
     def hear_clock(self, leader_s: float, now_s: float) -> None:
-        """A backlog after a pause is all stale, and counts as one reading, so that it cannot push out the good ones."""
-        if not abs(leader_s) < MAX_CLOCK_S:
-            raise Invalid("clock", f"{leader_s} is out of range")
-        beat = now_s // self.settings.heartbeat_s
-        if self._offsets_s and beat == self._heard_beat:
-            self._offsets_s[-1] = max(self._offsets_s[-1], leader_s - now_s)
-        else:
-            self._offsets_s.append(leader_s - now_s)
-        self._heard_beat = beat
+        self._clock.hear(leader_s, now_s)
 
     def leader_s(self, now_s: float) -> float:
-        """Delay only ever makes the leader's clock look slow, so the highest recent reading is the best."""
-        return now_s + max(self._offsets_s, default=0.0)
+        return self._clock.read_s(now_s)
 
     def adopt(self, orders: Orders, now_s: float, *, fresh: bool = True) -> bool:
         """Returns False if they are ignored. Orders saved before a restart are not `fresh`, and delete nothing."""
@@ -101,7 +87,7 @@ class MoverCore:
         if orders.site != self.site or given < self.obeying or (given == self.obeying and self._fresh):
             return False
         if not self._fresh or orders.term != self.obeying[0]:
-            self._offsets_s.clear()
+            self._clock.forget()
         self._new_rates |= self.orders is not None and _rates(orders) != _rates(self.orders)
         orders = _without_idle_probes(orders)  # now, since orders that are saved or relayed get a later clock
         self.orders, self._fresh = orders, fresh
@@ -109,10 +95,7 @@ class MoverCore:
         if orders.troubles_told[0] == self._boot:
             self._troubles.confirm(orders.troubles_told[1])
         self._promised = {duty.dataset.id: frozenset(dict(duty.promises)) for duty in orders.duties if duty.promises}
-        self._promises = [(at_s, request, duty.dataset.id) for duty in orders.duties for request, at_s in duty.promises]
-        heapq.heapify(self._promises)
-        requests = {request for _, request, _ in self._promises}
-        self.last_calls = {request: call for request, call in self.last_calls.items() if request in requests}
+        self.last_calls.watch(orders.duties)
         self._tidy(orders)
         self.intake.order(self._pulls(orders), self.leader_s(now_s), now_s)
         self._schedule.update(self.leader_s(now_s))
@@ -158,7 +141,7 @@ class MoverCore:
             del self._land_again_s[dataset]
             self._land_if_whole(dataset)
         starting = not self._fresh and now_s - self._started_s <= self.settings.silence_s
-        self._raise_last_calls(self.leader_s(now_s), starting)
+        self._out.extend(self.last_calls.take(self.leader_s(now_s), starting=starting, fresh=self._fresh))
 
     def strained(self, now_s: float) -> None:
         """This mover is short of CPU or disk, so what it sees just now says nothing about its links."""
@@ -264,22 +247,3 @@ class MoverCore:
         if stock.held == stock.dataset.whole and not self._promised[dataset] <= stock.checked_for:
             self._landing[dataset] = self._promised[dataset]
             self._out.append(Land(dataset))
-
-    def _raise_last_calls(self, leader_s: float, starting: bool) -> None:
-        """Saved orders may be long out of date, so at a start a promise that is past waits a moment for newer ones.
-
-        One whose replica is there waits until they come, since it was probably kept before the restart.
-        """
-        past = []
-        while self._promises and self._promises[0][0] - self.settings.last_call_s <= leader_s:
-            promised_s, request, dataset = promise = heapq.heappop(self._promises)
-            stock = self.stocks[dataset]
-            if (starting and promised_s < leader_s) or (stock.landed and not self._fresh):
-                past.append(promise)
-            elif request not in stock.checked_for and request not in self.last_calls:
-                lacking = stock.dataset.chunks - stock.held.bit_count()
-                cause = f"{lacking} of {stock.dataset.chunks} chunks have not arrived" if lacking else "still landing"
-                self.last_calls[request] = LastCall(request, dataset, promised_s, cause)
-                self._out.append(self.last_calls[request])
-        for promise in past:
-            heapq.heappush(self._promises, promise)

@@ -46,7 +46,7 @@ class SharedStore(DiskStore):
             self._buckets.close()
 
     def _copy(self, manifest: Manifest) -> SharedCopy:
-        return self._kind(self._folder, manifest, self.scratch, self._buckets, self._spool)
+        return self._kind(self._premises, manifest, self._spool)
 
 
 class LeadStore(SharedStore):

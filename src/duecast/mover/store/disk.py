@@ -1,6 +1,6 @@
 """A store in a local folder.
 
-datasets/<id>/        see `copy`
+datasets/<id>/        see `held`
 replicas/<folder>/    landed trees, and nothing else
 scrap/                whatever is half made or half deleted; emptied at every start
 removals/             replicas that are still to be deleted from a bucket
@@ -26,6 +26,7 @@ from duecast.model.errors import Conflict, Invalid
 from duecast.mover.manifest import HASH_BYTES, Manifest, decode_manifest
 from duecast.mover.store.copy import DiskCopy
 from duecast.mover.store.files import DAMAGE, delete_tree, move_folder, opened, replace_file, sync_path, write_all
+from duecast.mover.store.held import Premises
 from duecast.mover.store.interface import Copy
 from duecast.mover.store.survey import Hasher, confine, survey
 from duecast.mover.store.tree import Tree
@@ -95,6 +96,7 @@ class DiskStore:
 
     def __init__(self, folder: Path, roots: Sequence[Path], buckets: "Buckets | None") -> None:
         self._folder, self._roots, self._buckets = folder, roots, buckets
+        self._premises = Premises(folder, self.scratch, buckets)
         self._copies: dict[str, DiskCopy] = {}
         self._scrap: list[Path] = []
         self._lock = threading.Lock()
@@ -206,4 +208,4 @@ class DiskStore:
             sync_path(path.parent)
 
     def _copy(self, manifest: Manifest) -> DiskCopy:
-        return DiskCopy(self._folder, manifest, self.scratch, self._buckets)
+        return DiskCopy(self._premises, manifest)

@@ -5,6 +5,7 @@ from contextlib import suppress
 from duecast.model.chunks import Chunks, members
 from duecast.mover.store.checking import damaged_among
 from duecast.mover.store.files import replace_file, sync_path
+from duecast.mover.store.held import Held
 from duecast.mover.store.shared import SharedCopy
 
 FOLD_AT = 64
@@ -28,7 +29,8 @@ class LeadCopy(SharedCopy):
             self.hinted = sum({1 << chunk for chunk in hints.values()})
             if new := marks & ~self._unfolded:
                 sync_path(self._arrived)
-                self._held, self._unfolded = (self._held[0] | new & ~self._held[1], self._held[1]), marks
+                self._held = Held(self._held.in_parts | new & ~self._held.in_tree, self._held.in_tree)
+                self._unfolded = marks
             if marks.bit_count() >= FOLD_AT:
                 self._save(*self._held)
 
@@ -45,7 +47,7 @@ class LeadCopy(SharedCopy):
 
     def _gather(self) -> Chunks:
         """Checks before it copies, as well as after."""
-        wanted, tree = self._held[1] & ~self._held[0], self._home.tree
+        wanted, tree = self._held.in_tree & ~self._held.in_parts, self._home.tree
         return (tree and damaged_among(wanted, self, tree.read, block_bytes=tree.block_bytes)) or super()._gather()
 
     def _delete_parts(self) -> None:

@@ -1,4 +1,4 @@
-"""One dataset in a store that several movers share. Its folder has two things more than in `copy`:
+"""One dataset in a store that several movers share. Its folder has two things more than in `held`:
 
     arrived/<chunk>.<who>   a hint: some mover has put that chunk in the parts. If it goes, the lead salvages the chunk.
     arrived/<chunk>         a mark: the same empty file, once the chunk has been synced
@@ -13,10 +13,9 @@ import itertools
 import os
 import threading
 import uuid
-from collections.abc import Callable, Iterable, Iterator
-from contextlib import AbstractContextManager, ExitStack, contextmanager, suppress
+from collections.abc import Iterable, Iterator
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
-from typing import TYPE_CHECKING
 
 from duecast.model.chunks import Chunks, members
 from duecast.model.errors import Invalid
@@ -25,13 +24,10 @@ from duecast.mover.manifest import Manifest, slices
 from duecast.mover.store.copy import DiskCopy
 from duecast.mover.store.disk import ARRIVED
 from duecast.mover.store.files import FOLDER, opened, sync_path
+from duecast.mover.store.held import Held, Premises
 from duecast.mover.store.interface import Damaged, Overtaken
 from duecast.mover.store.spool import Spool, Spooled
 from duecast.mover.store.tree import walk_listing
-
-if TYPE_CHECKING:
-    from duecast.mover.store.buckets.shelf import Buckets
-
 
 MOST_UNSYNCED = 16
 """Parts that are kept open. A chunk may lie in thousands."""
@@ -48,15 +44,8 @@ def _unless_gone() -> Iterator[None]:
 class SharedCopy(DiskCopy):
     """What the lead and the followers do alike."""
 
-    def __init__(
-        self,
-        store: Path,
-        manifest: Manifest,
-        scratch: Callable[[], AbstractContextManager[Path]],
-        buckets: "Buckets | None",
-        spool: "Spool[tuple[SharedCopy, int]]",
-    ) -> None:
-        super().__init__(store, manifest, scratch, buckets)
+    def __init__(self, store: Premises, manifest: Manifest, spool: "Spool[tuple[SharedCopy, int]]") -> None:
+        super().__init__(store, manifest)
         self._spool, self._arrived = spool, self.folder / ARRIVED
         self._suffix = f".{uuid.uuid4().hex}"
         self._placing = threading.RLock()  # one thread may place while another confirms
@@ -174,7 +163,7 @@ class FollowerCopy(SharedCopy):
             in_parts, in_tree = self._read_held()
             self._home.follow()
             in_tree = in_tree if self._home.tree else 0
-            self._held = in_parts | marks & ~in_tree, in_tree
+            self._held = Held(in_parts | marks & ~in_tree, in_tree)
 
     def _read_block(self, chunk: int, offset: int, size_bytes: int) -> bytes:
         try:

@@ -139,7 +139,7 @@ def test_a_follower_asks_only_for_what_it_is_dealt_and_stops_everything_when_its
     assert core.share("x", "x", 1.0) == 0
     core.tick(1.0)
     assert Cancel(0) in sent(1.0)
-    assert not core.last_calls
+    assert not core.last_calls.raised
 
 
 def test_a_mover_whose_write_never_ends_loses_the_chunk_all_the_same() -> None:

@@ -1,0 +1,167 @@
+"""Which chunks of a dataset are held. Its folder has the manifest, the parts, and two small files of bookkeeping:
+
+    origin   where its tree is; see `home`
+    held     two sets of chunks: those that are good in the parts, and those that are good in the tree
+
+A chunk enters `held` only after its bytes are durable, so after any crash `held` claims nothing that is not there.
+A tree is never written to. If it is damaged, the chunks that are fetched again lie in the parts until the next landing.
+"""
+
+import os
+import threading
+from collections.abc import Callable, Iterator
+from contextlib import AbstractContextManager
+from functools import partial
+from pathlib import Path
+from typing import TYPE_CHECKING, NamedTuple
+
+from duecast.model.chunks import Chunks
+from duecast.mover.core.stock import Stored
+from duecast.mover.manifest import Manifest
+from duecast.mover.store.checking import checked_blocks
+from duecast.mover.store.files import opened, sync_path, write_all
+from duecast.mover.store.home import Home
+from duecast.mover.store.interface import BLOCK_BYTES, Damaged, Overtaken
+from duecast.mover.store.parts import Parts
+
+if TYPE_CHECKING:
+    from duecast.mover.store.buckets.shelf import Buckets
+
+
+class Premises(NamedTuple):
+    """What a store gives each of its copies."""
+
+    folder: Path
+    scratch: Callable[[], AbstractContextManager[Path]]
+    buckets: "Buckets | None"
+
+
+class Held(NamedTuple):
+    in_parts: Chunks = 0
+    in_tree: Chunks = 0
+
+
+class HeldChunks:
+    """The short work on a copy. The long work is in `copy`."""
+
+    def __init__(self, store: Premises, manifest: Manifest) -> None:
+        self.manifest, self.dataset, self._scratch = manifest, manifest.dataset(), store.scratch
+        self.folder = store.folder / "datasets" / self.dataset.id
+        self.replica = store.folder.resolve() / "replicas" / self.dataset.folder
+        self._retired = False
+        self._parts = Parts(self.folder, manifest)
+        self._home = Home(self.folder, self.replica, self._parts.listing, manifest, store.buckets)
+        self._held = Held()  # replaced whole, so it is read unlocked
+        self._set_bytes = -(-self.dataset.chunks // 8)
+        self._lock = threading.RLock()
+
+    def load(self) -> None:
+        self._home.load()
+        in_parts, in_tree = self._read_held()
+        self._held = Held(in_parts, in_tree if self._home.tree else 0)
+        self._sync_held()
+        if self.stored.landed:
+            self._drop_parts()
+
+    @property
+    def stored(self) -> Stored:
+        (in_parts, in_tree), tree = self._held, self._home.tree
+        in_tree = 0 if tree and tree.is_away else in_tree
+        return Stored(self.dataset, in_parts | in_tree, in_tree == self.dataset.whole, tree is not None)
+
+    @property
+    def has_replica(self) -> bool:
+        return self._home.has_replica
+
+    @property
+    def in_bucket(self) -> bool:
+        tree = self._home.tree
+        return tree is not None and tree.in_bucket
+
+    @property
+    def used_bytes(self) -> int:
+        on_disk = self.has_replica and not self.in_bucket
+        return self.dataset.bytes_in(self._held.in_parts) + (self.dataset.size_bytes if on_disk else 0)
+
+    @property
+    def location(self) -> str:
+        tree = self._home.tree
+        return tree.location if tree else self._home.url or str(self.replica)
+
+    def read(self, chunk: int, block_bytes: int = BLOCK_BYTES) -> Iterator[bytes]:
+        tree = self._home.tree
+        block_bytes = max(block_bytes, tree.block_bytes if tree else BLOCK_BYTES)
+        return checked_blocks(chunk, self, partial(self._read_block, chunk), block_bytes)
+
+    def write(self, chunk: int, offset: int, data: bytes | memoryview) -> None:
+        with self._lock:
+            self.check_in_use()
+            if self.stored.held >> chunk & 1:
+                raise Overtaken("the chunk is held already")
+            self._parts.write(chunk * self.dataset.chunk_bytes + offset, data)
+
+    def place(self, chunks: Chunks) -> None:
+        with self._lock:
+            self._parts.sync()
+
+    def confirm(self, chunks: Chunks) -> None:
+        if chunks:
+            with self._lock:
+                self._save(self._held.in_parts | chunks & ~self.stored.held, self._held.in_tree)
+
+    def discard(self, chunks: Chunks) -> None:
+        if not chunks:
+            return
+        with self._lock:
+            self.check_in_use()
+            self._held = Held(
+                self._held.in_parts & ~chunks, self._held.in_tree & ~chunks
+            )  # even if the disk refuses to note it
+            self._save(*self._held)
+
+    def retire(self) -> None:
+        """Its folder may soon be another copy's, so work that is still under way must not note anything there."""
+        with self._lock:
+            self._retired = True
+
+    def check_in_use(self) -> None:
+        if self._retired:
+            raise Overtaken("the dataset has just been removed")
+
+    def _read_block(self, chunk: int, offset: int, size_bytes: int) -> bytes:
+        if self._held.in_parts >> chunk & 1:
+            try:
+                return self._parts.read(offset, size_bytes)
+            except FileNotFoundError:  # a landing may have deleted the parts just now
+                if not self._held.in_tree >> chunk & 1:
+                    raise
+        if (tree := self._home.tree) is None:
+            raise Damaged("it is not held")
+        return tree.read(offset, size_bytes)
+
+    def _drop_parts(self) -> None:
+        if self._held.in_parts:
+            self._save(0, self._held.in_tree)
+        self._delete_parts()
+
+    def _delete_parts(self) -> None:
+        self._parts.delete_all_but_listing()
+
+    def _save(self, in_parts: Chunks, in_tree: Chunks) -> None:
+        self.check_in_use()
+        self._write_held(in_parts.to_bytes(self._set_bytes, "little") + in_tree.to_bytes(self._set_bytes, "little"))
+        self._held = Held(in_parts, in_tree)
+
+    def _write_held(self, data: bytes) -> None:
+        """In place, which needs no new space. A torn write claims nothing false, and `verify` mends it."""
+        with opened(self.folder / "held", os.O_WRONLY) as file:
+            write_all(file, data, 0)
+            os.fdatasync(file)
+
+    def _sync_held(self) -> None:
+        """The last run may have been killed between writing it and syncing it."""
+        sync_path(self.folder / "held")
+
+    def _read_held(self) -> tuple[Chunks, Chunks]:
+        saved, half, whole = (self.folder / "held").read_bytes(), self._set_bytes, self.dataset.whole
+        return int.from_bytes(saved[:half], "little") & whole, int.from_bytes(saved[half:], "little") & whole
