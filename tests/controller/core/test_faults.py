@@ -190,6 +190,23 @@ def test_what_either_end_measured_of_a_site_that_was_away_is_no_loss(site: str, 
     assert stage.told("capacity_measured")
 
 
+@pytest.mark.parametrize(("found_dead", "rate_bps"), [("before", 0), ("after", RATE_BPS)])
+def test_a_site_that_is_back_before_a_new_leader_calls_it_down_gets_its_links_back(
+    found_dead: str, rate_bps: int
+) -> None:
+    stage = Stage("a-b b-c")
+    if found_dead == "before":  # while `a` was heard, so it is the link that is dead
+        stage.report("b", measured_bps={"a": 0})
+        stage.wait(0)
+    stage.silent = {"a"}
+    stage.fail_over()
+    stage.report("b", measured_bps={"a": 0})
+    stage.silent = set()
+    stage.wait(1)
+    assert not stage.told("site_down")
+    assert next(link.declared_bps for link in stage.core.status(stage.now_s).links if link.source == "a") == rate_bps
+
+
 def test_the_operator_hears_when_neither_end_confirms_a_cut() -> None:
     stage = Stage("a-b b-c")
     stage.silent = {"a", "b"}

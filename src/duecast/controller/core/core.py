@@ -149,7 +149,7 @@ class Core:
         site, planner = self._number.get(inventory.site), self.planner
         if site is None or not self._sites.in_sequence(site, inventory):
             return False
-        was_down, removals = site in planner.down, set(self._sites[site].removals)
+        was_down, removals = self._sites.was_away(site), set(self._sites[site].removals)
         change = self._sites.take(site, inventory, self._catalogue.by_id, now_s)
         for dataset, holding in change.holdings.items():
             if dataset in self._sites.pinned and site in planner.holdings[dataset]:
@@ -164,7 +164,8 @@ class Core:
             self._orders.renew(site)  # they confirm them
         remeasured = self._capacity.measure_at(site, None if was_down else inventory.measured_bps, now_s)
         self._links.changed(remeasured, now_s)
-        if any(self._capacity.record(link).measured_bps == 0 for link in remeasured):
+        if dead := [link for link in remeasured if self._capacity.record(link).measured_bps == 0]:
+            self._sites.note_dead_links(dead)
             self._doubt.begin(now_s)
         if was_down or change.lost or change.regained or remeasured:
             self._replanner.note_fault(change.holdings if change.lost else ())

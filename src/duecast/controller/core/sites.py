@@ -85,6 +85,8 @@ class Sites:
         planner.down = {numbers[name] for name, _ in saved_in(saved, "site", DownRecord) if name in numbers}
         self.awaited = set(range(len(self._names))) - planner.down
         """Sites that are thought to be up, and have not yet reported to this leader."""
+        self._missed: set[int] = set()
+        """Those of them whose links have died meanwhile. They were away, though never called down."""
         self._heard_any_s = -math.inf
         self._troubles = dict(saved_in(saved, "troubles", TroublesRecord))
         self.lost_last_copy: dict[str, int] = {}
@@ -99,6 +101,13 @@ class Sites:
 
     def __getitem__(self, site: int) -> SiteState:
         return self._states[site]
+
+    def was_away(self, site: int) -> bool:
+        """Ask before taking its report."""
+        return site in self._planner.down or (site in self.awaited and site in self._missed)
+
+    def note_dead_links(self, links: list[int]) -> None:
+        self._missed |= self.awaited.intersection(self._planner.backbone.tails[link] for link in links)
 
     def in_sequence(self, site: int, inventory: Inventory) -> bool:
         state = self._states[site]
