@@ -87,7 +87,7 @@ def test_a_stripe_stays_on_its_tree_from_one_replan_to_the_next() -> None:
     dataset = stage.promise("s", "a b c d e", 2000, 10_000).dataset
     stage.wait(1)
     before = stripes(stage, "a-c"), stripes(stage, "b-d")
-    stage.verify("a", dataset, lowest(before[0], 60))
+    stage.verify("b", dataset, lowest(before[1], 100) & ~lowest(before[1], 30))
     stage.wait(stage.settings.slot_s)
     assert (stripes(stage, "a-c"), stripes(stage, "b-d")) == before
 
@@ -105,10 +105,11 @@ def test_the_source_first_sends_over_each_link_what_is_first_booked_there() -> N
 def test_the_trees_go_round_a_site_that_is_down() -> None:
     stage = Stage(RING)
     stage.promise("s", "a b c d e", 2000, 10_000)
+    stage.wait(1)
     stage.silent.add("a")
     stage.wait(stage.settings.slot_s)
     (chunks,) = {stripes(stage, link) for link in ("s-b", "b-d", "d-e", "e-c")}
-    assert chunks.bit_count() == 200
+    assert chunks == span(0, 200)
 
 
 def test_the_trees_use_a_thin_link_into_a_destination() -> None:
