@@ -9,6 +9,7 @@ from checks.outside.apart.kit import DUECAST, Kit
 from checks.outside.record import LINKS, WIRE_BPS
 
 _ETHERNET_BYTES, _QUEUE_BYTES = 14, 500_000
+_BUCKET = "burst 62500 cburst 62500 quantum 62500"
 
 
 class Wires:
@@ -36,7 +37,7 @@ class Wires:
     def set_rate(self, neighbour: str, rate_bps: int) -> str:
         """At 0 its queue takes no packet. Returns what the kernel then says of it."""
         name = self._classes[neighbour]
-        self._tc("class change", f"classid {name} htb rate {rate_bps or WIRE_BPS}bit burst 62500 cburst 62500")
+        self._tc("class change", f"classid {name} htb rate {rate_bps or WIRE_BPS}bit {_BUCKET}")
         self._tc("qdisc change", f"parent {name} bfifo limit {_QUEUE_BYTES if rate_bps else 1}")
         rate, dropped = re.findall(r"rate (\S+).*\n.*dropped (\d+)", self._tc("class show", f"classid {name}"))[0]
         return f"{rate}, {dropped} dropped"

@@ -18,6 +18,7 @@ _DRILLS = (
     everyday.maintenance,
     failures.hidden_loss,
     failures.lost_source,
+    failures.unheard_trouble,
     failures.no_controller,
     failures.lost_quorum,
     everyday.stopping,

@@ -34,8 +34,24 @@ def lost_source(bench: Bench) -> None:
     bench.expect(
         "The source reports its trouble", True, any(e["site"] == "d" for e in bench.events(lost_s, "site_trouble"))
     )
+    estimates = [each["estimate"] for each in bench.run(f"show {yes['id']}").body["destinations"]]
+    bench.expect("A copy that cannot land shows no estimate", [None], estimates)
     codes = [bench.run(command).code for command in (f"wait {yes['id']} --timeout 2s", "status")]
     bench.expect("`wait` and `status` then end with code 4", [4, 4], codes)
+    bench.run(f"cancel {yes['id']}")
+
+
+def unheard_trouble(bench: Bench) -> None:
+    bench.publish("b", "spoilt", 8_000_000)
+    yes, since_s = bench.run("submit spoilt --to g --within 10m").body, time.time()
+    bench.lab.daemons.freeze(leader := bench.http("GET /v1/status").body["leader"])
+    with (bench.lab.layout.root("b") / "spoilt" / "data").open("r+b") as file:
+        file.write(bytes(8_000_000))
+    time.sleep(SLOT_S)
+    bench.lab.daemons.wake(leader)
+    time.sleep(SLOT_S / 2)
+    told = any("spoilt@" in each["detail"] for each in bench.events(since_s, "site_trouble"))
+    bench.expect("A trouble that is found while the leader is frozen is told all the same", True, told)
     bench.run(f"cancel {yes['id']}")
 
 
