@@ -2,8 +2,8 @@
 
 from checks.outside.planted import Plant, Rule
 from checks.outside.planted_crews import fetched_again, overwritten
-from checks.outside.record import NEVER_S, Ask, Fault, Holding, Record
-from checks.outside.rules import disks, news
+from checks.outside.record import CHUNK_BYTES, LINKS, NEVER_S, Ask, Fault, Holding, Limit, Record
+from checks.outside.rules import crews, disks, news, proofs
 from checks.outside.rules.facts import Facts, sites
 
 
@@ -43,7 +43,26 @@ def _fault_missed(record: Record, yes: Ask) -> None:
     record.unconfirmed.append("planted")
 
 
+def _fetched_in_secret(record: Record, yes: Ask) -> None:
+    del record.receipts[::5]
+
+
+def _needless_no(record: Record, yes: Ask) -> None:
+    """Each request is made just small enough to fit, and its proof is left as it was."""
+    for no in Facts(record).answered:
+        if proof := (no.body["refusal"] or {}).get("proof"):
+            claimed_bytes = sum(claim["size_bytes"] for claim in proof["claims"])
+            no.body["dataset"]["size_bytes"] = proof["bookable_bytes"] - claimed_bytes - len(LINKS) * CHUNK_BYTES
+
+
+def _proved_by_a_failure(record: Record, yes: Ask) -> None:
+    record.limits += [Limit(list(link), 0, 0, NEVER_S, failure=True) for link in LINKS]
+
+
 FURTHER_RULES: dict[Rule, Plant] = {
+    proofs.proof_is_true: _needless_no,
+    proofs.proof_rests_on_no_fault: _proved_by_a_failure,
+    crews.wires_agree: _fetched_in_secret,
     disks.lands_before_it_is_told: _told_too_soon,
     disks.verified_is_kept: _forgotten_chunks,
     news.no_needs_a_dead_site: _false_no,

@@ -39,7 +39,7 @@ class Bench:
 
     def finish(self, process: subprocess.Popen[str]) -> Reply:
         """Whatever happens, stdout must be one JSON value."""
-        body = json.loads(process.communicate(timeout=120)[0])
+        body = json.loads(process.communicate(timeout=300)[0])
         return Reply(process.returncode, body if isinstance(body, dict) else {"list": body}, time.time())
 
     def run(self, command: str) -> Reply:

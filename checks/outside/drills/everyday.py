@@ -8,7 +8,7 @@ from checks.outside.record import CHUNK_BYTES, SLOT_S, seconds
 from checks.outside.trees import flip_a_bit
 
 SPACE_BYTES = 10_000_000
-"""Of site `f`."""
+"""Of site `d`."""
 
 
 def saying_no(bench: Bench) -> None:
@@ -21,7 +21,7 @@ def saying_no(bench: Bench) -> None:
             "submit large --to b,g --within 20s",
             "does_not_fit",
         ),
-        ("A copy that a disk cannot hold is `no_space`", "submit large --to e,f --within 10m", "no_space"),
+        ("A copy that a disk cannot hold is `no_space`", "submit large --to d,e --within 10m", "no_space"),
     ):
         no = bench.run(command)
         bench.expect(f"{claim}, with exit code 3", [3, expected], [no.code, (no.body["refusal"] or {}).get("kind")])

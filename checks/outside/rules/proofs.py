@@ -78,8 +78,10 @@ def _cancelled_s(facts: Facts, yes: Ask) -> float:
 
 
 def _lacking_bytes(facts: Facts, view: Json, inside: set[str], time_s: float) -> int:
-    """In whole chunks, as bookings are."""
-    receipts = (receipt for site in inside for receipt in facts.receipts.get((view["dataset"]["id"], site), ()))
+    """In whole chunks, as bookings are. What a site had is not counted where we have since swapped or hurt its disk."""
+    lists = (facts.receipts.get((view["dataset"]["id"], site), []) for site in inside)
+    sound = (own for own in lists if own and not facts.spoilt(own[0].dataset, own[0].site, own[0].at_s, time_s))
+    receipts = (receipt for own in sound for receipt in own)
     held = {each.chunk for each in receipts if each.at_s + _REPORT_S < time_s < each.freed_s - _ROUND_S}
     return (math.ceil(int(view["dataset"]["size_bytes"]) / CHUNK_BYTES) - len(held)) * CHUNK_BYTES
 
