@@ -72,6 +72,7 @@ Simulated, seed 1, in on-time destination-PB:
 | [thousand-machines.md](thousand-machines.md) | 1,000 separate machines, with three faults at the peak |
 | [strict-judges.md](strict-judges.md) | Five loosened checks made strict again, what they then found, and fewer false alarms |
 | [outside-check.md](outside-check.md) | An independent check of the promises |
+| [outside-check-apart.md](outside-check-apart.md) | That check widened, and on 16 separate machines with real power losses |
 
 ## Using it
 

@@ -3,8 +3,10 @@
 The tests and the audit were written with the system. This check was written from the requirements and the documents,
 without reading the planner, the controller, the mover, the ledger or the audit.
 
+It has since been [widened, and run on separate machines](outside-check-apart.md). Finding 21 was its own fault.
+
 ```sh
-.venv/bin/python -m checks.outside --seed 1      # six phases, about 21 minutes and two cores; --phase picks some
+.venv/bin/python -m checks.outside --seed 1      # checks/README.md says more
 ```
 
 Nine sites, two of them relays, with 13 links, three controllers and three members, at 10 s slots. Users ask for about

@@ -18,7 +18,8 @@ def catches(rule: Rule, plant: Plant, copy: Record) -> bool:
     copy.faults.clear()
     before = sum(map(bool, rule(facts := Facts(copy))))
     kept = (yes for yes in facts.accepted if copy.final.get(yes.body["id"], yes.body)["state"] == "complete")
-    plant(copy, next(yes for yes in kept if not facts.events_of(yes.body["id"], "will_miss")))
+    quiet = (yes for yes in kept if not facts.events_of(yes.body["id"], "will_miss"))
+    plant(copy, next(yes for yes in quiet if facts.cancelled_s(yes) == NEVER_S))
     return sum(map(bool, rule(Facts(copy)))) > before
 
 

@@ -10,7 +10,7 @@ def add_receipts(record: Record, site: str, lines: Iterable[Json]) -> None:
     """A dataset that a new lead finds gone was freed by the old one. Chunks that it finds gone were not."""
     held: dict[str, list[Receipt]] = defaultdict(list)
     for line in _on_the_right_date(lines):
-        if line["event"] in ("transfer", "abandoned"):  # the hash matched, whether or not the chunk reached the store
+        if line["event"] == "transfer":
             size_bytes = line["bytes"] - line["resumed_bytes"]
             record.receipts.append(Receipt(site, line["from"], line["dataset"], line["chunk"], size_bytes, line["t"]))
             held[line["dataset"]].append(record.receipts[-1])

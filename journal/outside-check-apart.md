@@ -1,0 +1,67 @@
+# The independent check, widened and on separate machines
+
+**The problem.** [The first check](outside-check.md) had run on one machine only, so never through a real power loss or
+partition. A second examiner, who read neither the implementation nor its tests, listed the documents' promises afresh and
+then compared. [checks/README.md](../checks/README.md) says how to run it, and [checks/verdict.md](../checks/verdict.md) has the table.
+
+## What the first check left out
+
+| Gap | Now |
+|---|---|
+| In `storm` some fault excuses every destination: the rule for landing on time had no evidence there at all. | On separate machines the first half loses no capacity, which gives that rule about 700 destinations in a run. |
+| The rule for an undeclared 40% loss had been tried once in all its runs. | A drill, and two such losses on the busiest site's links in each run on separate machines. |
+| Proofs, and that no chunk crosses twice, were judged only with several movers. | In every phase. |
+| Nothing compared what a site was shown to hold with what it held after a crash, or the time of a landing with the disk. | Rules for both, and every replica is hashed after a power loss, before its mover starts. |
+| Webhooks, quotas, tenants, the cluster's clock, offers, exit codes, the runbooks, a miss with no controller, loss of the only copy. | Rules or drills. |
+
+## Three decisions
+
+**The users have a machine of their own, which nothing hits.** `duecast machines` plays users at their sites, where they die with
+the power. But this check's rules need every call, and its answer, on one clock. So each source writes its files beforehand, by
+the users' own dice, and each destination follows the events itself and hashes what is called complete.
+
+**A fault is dated by its traces, not by its plan.** Whoever cuts the power is late by up to a few seconds, and an excuse that
+began too early would hide a miss. The traces also show that it hit. A kill that merely looked like a power loss would fail the run.
+
+**Every kind of fault occurs with every seed,** which draws only targets, order and lengths. Drawing kinds too is what left the
+rule on a 40% loss untried. A machine cannot be told that it leads, so power losses and partitions visit each controller in turn.
+
+## Where the check was wrong
+
+None of these changes a rule, a limit, the load or a seed's faults.
+
+- **Finding 21 was the check's own.** By experiment: flip a bit, publish, flip it back, and the copy never lands, rightly; publish
+  first, and it does. `changed source` now hits the same tree, but once its publication has been answered (aad3b51).
+- A reading of the counters that took 0.49 s was dated at its end, and six links seemed overfull at once. Allowing for that
+  time would have been a tolerance. A reading that takes over 50 ms is taken again instead (98f0770).
+- Two planted violations depended on the record: a rate planted on a link that happened to be idle, and a miss planted on a request
+  that had been cancelled. They failed three runs in which every rule held.
+- The first drill of a dead relay left only a way through the site that another drill had given a tiny disk. It gave no verdict.
+
+## The first runs
+
+The machines were virtual, with one or two cores, on a tunnelled network. A power loss kills the programs and drops what was not
+synced, but the kernel stays up, and any `fsync` there also saves all renames. So a missing `fsync` of a folder would hardly show.
+
+| Phase, seed | Version | Accepted | Late destinations | Faults | Slowest answer | Rules broken |
+|---|---|---|---|---|---|---|
+| storm 21 | 9af6d3d | 145 of 322 | 26 of 398 | 57 | 3.9 s | none |
+| failover 31 | 2639e6e | 154 of 306 | 0 of 489 | 13 | 2.9 s | none |
+| unheard 31 | 2639e6e | 171 of 294 | 0 of 517 | 16 | 3.8 s | none |
+| storm 21 | 2639e6e | 153 of 326 | 28 of 417 | 60 | 3.5 s | none |
+| leases 31 | 98f0770 | 137 of 247 | 7 of 444 | 69 | 2.5 s | none |
+| leaf 31 | 98f0770 | 209 of 379 | 15 of 601 | 9 | 3.2 s | none |
+| crews 3 | after 2ce2ae5 | 108 of 238 | 10 of 308 | 64 | 2.5 s | none |
+| blackout 3 | after 2ce2ae5 | 160 of 291 | 0 of 482 | 16 | 15.5 s | none |
+| drills 1, 3 and 4 | 2639e6e to after f129535 | | | | | none |
+| **16 machines,** 1 | 2639e6e | 537 of 997 | 52 of 1,541 | 75 | 18.0 s | **two: findings 26 and 27** |
+| **16 machines,** 2 | after 2ce2ae5 | 492 of 946 | 38 of 1,483 | 78 | 24.2 s | **one: finding 28** |
+
+The slowest answers on 16 machines and in `blackout` waited for a quorum. No yes, replica or verified chunk was lost to a power loss.
+
+26. **A client was answered and not warned.** After every machine had lost its power, a leader took over just after a last call. It
+    answered a read with `at_risk` 0.6 s before the promise. One late destination was warned after it, and one never.
+27. **A miss was blamed on planned maintenance,** which had been accepted as hurting nobody. The destination had been down and full.
+28. **A warning reached the event streams 0.2 s after the promise,** 1.3 s after it was decided. For its first 7 s a leader that had
+    just been started told everything 1 to 3 s late, with a healthy ledger and 365 calls to answer. One read did show the miss in time.
+29. **The leader compiled two kernels while it served,** by the dates of their cache files. One replan step took 1.9 s for that.
