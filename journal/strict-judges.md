@@ -74,6 +74,11 @@ at 373 and 367 a second; how many of its requests are due soon was not counted. 
 The review also found two older holes in the audit, now closed. The allowance for unreported chunks went to each claim of a proof,
 and a later schedule line hid an earlier one that the link could never have carried.
 
+**A dead mover went on sending.** With a fresh seed, both judges flagged one chunk that arrived 0.75 s after its sender was
+killed. The link had begun to flap 0.05 s before the kill. The chunk was in the sender's kernel by then, and the kernel kept the
+connection, and sent it again when the link came back. The chunk was right, but a link that has been replanned should not carry a dead
+mover's traffic. A sender now sets `SO_LINGER` to zero from the start, and not only when it hangs up, so its death drops what is queued.
+
 ## The runs
 
 Every run is listed, in order. Seeds 1 and 21 are the earlier ones, and 2 and 22 are fresh. The machine has 32 cores and one disk, and
@@ -90,6 +95,8 @@ other work kept it busy: the load average is given with each failure. A run that
 | `rehearsal` 2 | b7cdba5 | 69 | 0 of 682 | 0 | | the chunk that was dated after its `fsync` (load 35) |
 | `rehearsal` 2 | 1e73671 | 66 | 0 of 641 | 0 | | **16 chunks dated 0.54 to 0.82 s after their sender's crash** (load up to 144) |
 | `rehearsal` 2 | 7f0a811 | 61 | 0 of 609 | 0 | | clean (load up to 75; slowest answer 8.7 s) |
+| `rehearsal` 3 | 01edc51 | 66 | 29 of 650 | 0 | | **the chunk from a dead mover** (load 13 to 21) |
+| `rehearsal` 3 | ef0b29f, by mistake before the fix | 67 | 67 of 657 | 4 | | clean, by luck (load 12 to 23, on 13 shared cores) |
 | `tight` 1 | 7034bb3 | 97 of 292 | 48 of 355 | 65 | 67 | clean |
 | `tight` 1 | d02c01e | 95 | 55 of 348 | 15 | 74 | clean |
 | `tight` 1 | b7cdba5 | 100 | 54 of 360 | 18 | 54 | clean |

@@ -2,6 +2,7 @@
 
 import asyncio
 import errno
+import multiprocessing
 import os
 import random
 import shutil
@@ -10,15 +11,18 @@ import time
 from collections import Counter
 from pathlib import Path
 
+import psutil
 import pytest
 from aiohttp import ClientSession, ClientWebSocketResponse, WSMsgType, web
 
+from duecast.config import Cluster
 from duecast.model.chunks import span
 from duecast.model.dataset import Dataset
 from duecast.mover import inbox, protocol
 from duecast.mover.core.inlet import Inlet
+from duecast.mover.daemon import run_mover
 from duecast.mover.dialer import Dialer
-from duecast.mover.protocol import Ask, Have, Pace, Piece, Refusal, Watch
+from duecast.mover.protocol import Ask, Have, Pace, Piece, Ping, Refusal, Watch
 from duecast.mover.store.copy import DiskCopy
 from duecast.mover.store.parts import Parts
 from duecast.net import tls
@@ -226,6 +230,28 @@ async def test_a_hostile_receiver_harms_nobody(idle_rig: Rig) -> None:
     await rig.order("c", dataset, "a")
     await lands_intact(rig, "c", dataset)
     assert not rig.troubles("a")
+
+
+def serve_alone(cluster: Cluster, name: str) -> None:
+    asyncio.run(run_mover(cluster, name))
+
+
+async def test_a_killed_mover_leaves_no_connection_on_which_its_kernel_could_go_on_sending(idle_rig: Rig) -> None:
+    rig = idle_rig
+    mover = multiprocessing.get_context("spawn").Process(target=serve_alone, args=(rig.cluster, "a"), daemon=True)
+    mover.start()
+
+    def connections() -> list[str]:
+        return [each.status for each in psutil.net_connections("tcp") if each.laddr[1:] == (rig.ports["a"],)]
+
+    await until(lambda: rig.inventories["a"])
+    async with ClientSession() as session, await Dialer(rig.cluster, "b", session).neighbour("a", "/v1/link") as link:
+        await link.send_bytes(protocol.encode(Ping(0.0)))
+        await link.receive_bytes()
+        assert psutil.CONN_ESTABLISHED in connections()
+        mover.kill()
+        mover.join()
+        assert connections() == []
 
 
 async def test_a_hostile_sender_gets_nothing_stored_and_delays_nothing_for_long(idle_rig: Rig) -> None:

@@ -119,11 +119,18 @@ def is_acknowledged(connection: ClientWebSocketResponse) -> bool:
     return False
 
 
-async def cut(connection: LinkSocket | ClientWebSocketResponse | web.WebSocketResponse) -> None:
-    """Ends a connection without waiting for a peer that may be gone, and drops what is still queued for it."""
-    with contextlib.suppress(OSError, AttributeError):  # the latter is how a TLS transport says that it is closed
+def leave_nothing_behind(connection: LinkSocket | ClientWebSocketResponse | web.WebSocketResponse) -> None:
+    """When it is closed, be it by our death, the kernel drops what is queued, and does not go on sending it."""
+    with contextlib.suppress(OSError, AttributeError):  # as in `cut`
         if raw := connection.get_extra_info("socket"):
             raw.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+
+
+async def cut(connection: LinkSocket | ClientWebSocketResponse | web.WebSocketResponse) -> None:
+    """Ends a connection without waiting for a peer that may be gone, and drops what is still queued for it."""
+    leave_nothing_behind(connection)
+    with contextlib.suppress(OSError, AttributeError):  # the latter is how a TLS transport says that it is closed
+        if raw := connection.get_extra_info("socket"):
             raw.shutdown(socket.SHUT_RDWR)
     if isinstance(connection, LinkSocket):
         connection.abort()

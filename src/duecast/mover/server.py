@@ -18,7 +18,7 @@ from duecast.model.protocol import Complaint, Verification
 from duecast.mover import link
 from duecast.mover.control import Control
 from duecast.mover.core.pacer import Pacer
-from duecast.mover.dialer import cut
+from duecast.mover.dialer import cut, leave_nothing_behind
 from duecast.mover.keeper import Keeper
 from duecast.mover.protocol import MAX_FRAME_BYTES
 from duecast.mover.sender import Sender, caller_of
@@ -140,6 +140,7 @@ class Server:
         caller, pacer = self._pacer(request, neighbour)
         socket = web.WebSocketResponse(compress=False, max_msg_size=MAX_FRAME_BYTES)
         await socket.prepare(request)
+        leave_nothing_behind(socket)
         if older := self._senders.get((neighbour, caller)):
             older.end()
         links = max(len(self._pacers), self._links_at[neighbour])
