@@ -7,11 +7,13 @@ from typing import Any
 
 import msgspec
 
+from duecast.controller.api.app import _Api
 from duecast.controller.api.operations import OPERATIONS
 from duecast.controller.commits import Commits
 from duecast.controller.decider import Decider
 from duecast.controller.metrics import Metrics
 from duecast.model.api import RequestView
+from duecast.model.protocol import CLOCK_HEADER
 from tests.controller.core.stage import Stage
 
 
@@ -39,3 +41,14 @@ async def test_a_read_that_is_held_up_past_the_last_call_shows_the_miss() -> Non
     assert answer
     assert [each.state for each in msgspec.json.decode(answer, type=RequestView).destinations] == ["will_miss"]
     assert commits.delay_s > 0.19
+
+
+async def test_an_answer_whose_commit_is_the_last_of_its_term_still_tells_the_time() -> None:
+    async def handle(*_: object) -> bytes:
+        controller.leadership = None
+        return b"{}"
+
+    controller: Any = SimpleNamespace(leadership=SimpleNamespace(clock=SimpleNamespace(now_s=lambda: 7.0)))
+    operation: Any = SimpleNamespace(read=lambda *_: None, handle=handle, answer=dict)
+    unused: Any = None
+    assert float((await _Api(controller)._answer(operation, unused, b"", unused)).headers[CLOCK_HEADER]) == 7.0

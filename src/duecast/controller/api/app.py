@@ -180,11 +180,10 @@ class _Api:
         if (leadership := self._controller.leadership) is None:
             return await proxy.forward(self._controller, request, request.method, request.raw_path, body)
         answer = await operation.handle(leadership, call)
-        if answer is None:
-            return web.Response(status=202)
-        if operation.answer is None:
-            return web.Response(status=204)
-        return web.Response(body=answer, content_type="application/json")
+        headers = {protocol.CLOCK_HEADER: f"{leadership.clock.now_s():.4f}"}  # its term may have ended just now
+        if answer is None or operation.answer is None:
+            return web.Response(status=202 if answer is None else 204, headers=headers)
+        return web.Response(body=answer, content_type="application/json", headers=headers)
 
 
 async def _read(request: web.Request) -> bytes:
