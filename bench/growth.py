@@ -40,7 +40,7 @@ PANELS = (
     ("traffic_bytes_per_s", "to and from movers, kB/s", 1e-3),
     ("ledger_bytes_per_s", "to the ledger, kB/s", 1e-3),
     ("ledger_writes_per_s", "ledger writes a second", 1),
-    ("hops_per_s", "the work: hops booked a second", 1),
+    ("hops_per_s", "hops booked a second", 1),
 )
 
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 import time
 from collections.abc import Callable, Hashable
 from dataclasses import dataclass, field
@@ -24,9 +25,10 @@ BREATH_S = 0.002
 BREATHS = 8
 """After deciding for BREATH_S, let the event loop go round this often. An answer needs some twenty rounds on its
 way in, to the ledger and out; if each had to wait for a step of the replan, that would be most of its time."""
-LONG_BREATH_S = 0.25
+FEWEST_BREATHS, LONG_BREATH_S = 4, 0.25
 """On a leader that is short of CPU, every round serves hundreds of movers. Counted in rounds alone, a breath then took
-seconds, and deciding got a fiftieth of the thread. So a breath ends after this, and as long again is for deciding."""
+seconds, and deciding got a fiftieth of the thread. So a breath ends after this, and if none of its rounds was
+short, the next stint of deciding is as long."""
 HURRY_S = 2.0
 """A token whose questions about room would take longer than this at their usual pace has them answered in a hurry."""
 REPLAN_TURN_S = 0.01
@@ -133,7 +135,7 @@ class Decider:
                 self._answer(core, turn, behind=self._queue.waiting(lane))
             self._queue.charge(lane, time.monotonic() - began_s)
             if (busy_s := time.monotonic() - rested_s) > stint_s:
-                stint_s = max(BREATH_S, min(await _breathe(busy_s), LONG_BREATH_S))
+                stint_s = await _breathe(busy_s)
                 rested_s = time.monotonic()
 
     def _answer(self, core: Core, turn: _Turn, behind: int) -> None:
@@ -193,13 +195,16 @@ class Decider:
 
 
 async def _breathe(busy_s: float) -> float:
-    """Returns how long it took. More rounds after a long turn: a mover's reader takes one inventory in each."""
-    began_s = time.monotonic()
-    for _ in range(BREATHS + int(busy_s / BREATH_S)):
+    """Returns the next stint. More rounds after a long turn: a mover's reader takes one inventory in each."""
+    began_s = ended_s = time.monotonic()
+    quickest_s = math.inf
+    for count in range(1, 1 + BREATHS + int(busy_s / BREATH_S)):
         await asyncio.sleep(0)
-        if time.monotonic() - began_s > max(busy_s, LONG_BREATH_S):
+        quickest_s, ended_s = min(quickest_s, time.monotonic() - ended_s), time.monotonic()
+        if count >= FEWEST_BREATHS and ended_s - began_s > max(busy_s, LONG_BREATH_S):
             break
-    return time.monotonic() - began_s
+    caught_up = quickest_s < BREATH_S
+    return BREATH_S if caught_up else min(ended_s - began_s, 2 * LONG_BREATH_S)
 
 
 def _awaits_decision(core: Core, turn: _Turn) -> bool:

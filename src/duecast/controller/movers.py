@@ -119,6 +119,8 @@ class Movers:
             if inventory.site != site:
                 return f"it spoke for {inventory.site[:64]!r}"
             self._adopt(site, line)
+            if line.patches:
+                line.patches.confirm(inventory.obeying)
             if not await self._report(inventory):
                 return "its inventory could not be used, so it must send a full one"
             await asyncio.sleep(0)  # buffered frames arrive without a pause, and must not hold up everything else
@@ -149,7 +151,8 @@ class Movers:
                     continue
                 orders, line.orders = msgspec.structs.replace(line.orders, clock_s=self._clock.now_s()), None
                 whole = msgspec.msgpack.encode(orders)
-                await socket.send_bytes(frame := line.patches.make(whole) if line.patches else whole)
+                frame = line.patches.make(whole, (orders.term, orders.version)) if line.patches else whole
+                await socket.send_bytes(frame)
                 self._metrics.to_movers.inc(len(frame))
                 self._unsent -= 1
                 if self._unsent > 0:

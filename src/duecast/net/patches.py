@@ -2,8 +2,10 @@
 
 Orders are always whole, which keeps movers simple. But a busy site gets more of them, and longer ones too, and so their
 bytes grew with the square of its work. A patch is a zstd frame with the last message as its dictionary. It starts
-afresh with every connection, so there is nothing to get out of step. Beyond 2 MB it is only compressed.
+afresh with every connection, so there is nothing to get out of step.
 """
+
+from collections import deque
 
 import zstandard
 
@@ -11,6 +13,11 @@ from duecast.model.errors import Invalid
 
 WANTED = "patches"
 """In the query of a mover's call. One of an older version does not say it, and gets whole messages."""
+MOST_UNREAD_BYTES = 1 << 20
+"""Messages go whole while more than this is unconfirmed. Patches are too small to fill a socket, so a slow reader would
+fall ever further behind, where whole ones hold the sender up until it has newer ones to send instead."""
+
+Stamp = tuple[int, int]
 
 
 class Patches:
@@ -18,14 +25,23 @@ class Patches:
 
     def __init__(self) -> None:
         self._last = b""
+        self._unread: deque[tuple[Stamp, int]] = deque()
 
-    def make(self, message: bytes) -> bytes:
+    def confirm(self, stamp: Stamp) -> None:
+        """The other end has read the message with this stamp, and so all before it."""
+        while self._unread and self._unread[0][0] <= stamp:
+            self._unread.popleft()
+
+    def make(self, message: bytes, stamp: Stamp) -> bytes:
+        if len(message) + sum(size_bytes for _, size_bytes in self._unread) > MOST_UNREAD_BYTES:
+            return message
+        self._unread.append((stamp, len(message)))
         patch = zstandard.ZstdCompressor(dict_data=self._dictionary(), write_checksum=True).compress(message)
         self._last = message
         return patch
 
     def apply(self, frame: bytes, most_bytes: int) -> bytes:
-        """Lets a whole message through, as a controller of an older version sends it."""
+        """Lets a whole message through."""
         if not frame.startswith(zstandard.FRAME_HEADER):
             return frame
         try:
