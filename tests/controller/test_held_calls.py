@@ -11,6 +11,7 @@ from duecast.controller.commits import Commits
 from duecast.controller.decider import Decider
 from duecast.controller.metrics import Metrics
 from duecast.model.api import Submission
+from duecast.model.protocol import LINGER_S
 from tests.controller.core.stage import CALLER, Stage
 
 
@@ -55,6 +56,22 @@ async def test_only_calls_that_could_show_an_inherited_yes_wait_for_its_decision
         assert not any(each.done() for each in held)
         stage.wait(5)
         await asyncio.gather(call("status"), *held)
+
+
+async def test_who_follows_the_events_does_not_wait_behind_the_other_calls_of_its_token() -> None:
+    stage = Stage("a-b")
+    view, heard = stage.promise("a", "b", 10, 120), len(stage.events)
+    async with serving(stage) as call:
+        for linger_s in 0, LINGER_S:  # the second poll has given up waiting for news when the backlog comes
+            poll = call("events", EventFilter(heard, linger=True))
+            await asyncio.sleep(max(0, linger_s - 0.02))
+            backlog = [call("list_requests", RequestFilter()) for _ in range(1000)]
+            if not linger_s:
+                stage.core.cancel(view.id, CALLER, stage.now_s)
+            assert (b"cancelled" in await poll) == (not linger_s)
+            assert not backlog[-1].done()
+            await asyncio.gather(*backlog)
+            heard += 1
 
 
 async def test_a_request_whose_last_call_is_put_off_is_not_shown_as_safe() -> None:

@@ -7,9 +7,11 @@ A yes that is due soon is said only after a second commit (see core/unsaid.py), 
 import asyncio
 import math
 import time
+from collections import deque
 from collections.abc import Callable, Mapping
 from contextlib import suppress
 from functools import partial
+from itertools import islice
 
 from duecast.controller import crash_points
 from duecast.controller.clock import ClusterClock
@@ -23,6 +25,7 @@ GATHER_S = 0.02
 """Changes that nobody waits for are gathered for at least this long, or 1,000 movers would cause a write each."""
 RECENT_S = 10.0
 """How long a slow commit is remembered."""
+FRESH_EVENTS = 2000
 
 
 class Commits:
@@ -40,6 +43,7 @@ class Commits:
         self._held_at_s = -math.inf
         self.first_event = self.newest_event = 0
         """The numbers of those released in this term."""
+        self._fresh: deque[Event] = deque(maxlen=FRESH_EVENTS)
 
     @property
     def delay_s(self) -> float:
@@ -72,6 +76,11 @@ class Commits:
     async def wait_for_event(self, after: int) -> None:
         while self.newest_event <= after:
             await self._news.wait()
+
+    def released_after(self, after: int, limit: int) -> tuple[Event, ...]:
+        """For a reader that is keeping up. They are saved and final, so they need no turn and no further commit."""
+        start = after + 1 - self._fresh[0].number if self._fresh else -1
+        return tuple(islice(self._fresh, start, start + limit)) if 0 <= start < len(self._fresh) else ()
 
     async def run(self, core: Core) -> None:
         while True:
@@ -117,6 +126,7 @@ class Commits:
     def _announce(self, events: list[Event]) -> None:
         if events:
             self._metrics.happened(events)
+            self._fresh.extend(events)
             self.first_event = self.first_event or events[0].number
             self.newest_event = events[-1].number
             self._news.set()

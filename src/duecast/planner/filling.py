@@ -224,6 +224,6 @@ def late_routes(planner: Planner, promise: Promise) -> list[tuple[int, Chunks]]:
     for chunks, holders in [group for group in by_holders(missing, holdings) if group[1] - planner.down][:LATE_TREES]:
         wanted = backbone.mask(late - holders) & (hops_from(backbone.graph, prices, backbone.mask(holders)) < FAR)
         if wanted.any():
-            tree = steiner_tree(backbone.graph, prices, backbone.mask(holders), wanted, len(backbone.names))
+            tree = steiner_tree(backbone.graph, prices, backbone.mask(holders), wanted, len(backbone.names), True)
             routes += [(link, chunks) for link in tree.tolist()]
     return routes

@@ -96,7 +96,8 @@ def pack_trees(
             load = uses.sum(axis=1) * share
             fullest = max(1.0, load.max())
             prices = np.clip(((load + share) / fullest) ** power - (load / fullest) ** power, 1e-8, 1e4)
-            uses[steiner_tree(graph, np.where(capacity > 0, prices, np.inf), holders, wanted, max_depth), tree] = True
+            links = steiner_tree(graph, np.where(capacity > 0, prices, np.inf), holders, wanted, max_depth, True)
+            uses[links, tree] = True
             yield
     return uses
 

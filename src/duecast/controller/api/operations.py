@@ -143,10 +143,14 @@ async def _status(leadership: Leadership, call: Call) -> bytes:
 
 
 async def events_after(leadership: Leadership, who: str, wanted: EventFilter) -> EventPage:
+    """A warning must not wait behind a backlog of the reader's own token, so those who follow have their own lane."""
     if wanted.linger:
         with suppress(TimeoutError):
             async with asyncio.timeout(LINGER_S):
                 await leadership.commits.wait_for_event(wanted.after)
+        if not wanted.since_s and (events := leadership.commits.released_after(wanted.after, wanted.limit)):
+            return EventPage(events, events[-1].number)
+        who = f"{who}, following"
     return await leadership.decider.ask(who, lambda core, _: _event_page(core, wanted, leadership.commits.newest_event))
 
 
