@@ -124,8 +124,13 @@ def crossing(planner: Planner, links: set[int]) -> list[Promise]:
 
 
 def is_overbooked(planner: Planner, promise: Promise, links: list[int], limit: Limit = Limit.BOOKABLE) -> bool:
-    hit = _hit(planner, promise, Means(limit, hopeful=True))
-    return not set(links).isdisjoint(promise.plan.bookings[hit, LINK].tolist())
+    return bool(overbooked_cells(planner, promise, links, limit))
+
+
+def overbooked_cells(planner: Planner, promise: Promise, links: list[int], limit: Limit) -> set[tuple[int, int]]:
+    """The (link, round) of its bookings on these links that lie beyond the limit."""
+    hit = promise.plan.bookings[_hit(planner, promise, Means(limit, hopeful=True))]
+    return {(link, round_) for link, round_ in hit[:, [LINK, ROUND]].tolist() if link in links}
 
 
 def is_damaged(planner: Planner, promise: Promise, means: Means) -> bool:

@@ -241,6 +241,16 @@ def test_maintenance_that_would_break_a_promise_is_refused_with_the_earliest_sta
     assert stage.states(view) == {"b": "on_track"}
 
 
+def test_maintenance_may_not_take_what_a_repaired_promise_has_of_the_reserve() -> None:
+    stage = Stage("a-b a-c c-b")
+    view = stage.promise("a", "b", 900, 125)
+    stage.declare("a-c", 0, failure=True)
+    assert stage.states(view) == {"b": "at_risk"}
+    assert stage.declare("a-b", 0, start=as_datetime(START_S + 200), end=as_datetime(START_S + 300)).applied
+    answer = stage.declare("a-b", 0.5, start=as_datetime(START_S + 50), end=as_datetime(START_S + 150))
+    assert (answer.applied, stage.states(view)) == (False, {"b": "at_risk"})
+
+
 def test_a_daily_pattern_comes_back_and_outlasts_a_failure() -> None:
     stage = Stage("a-b", horizon_slots=5000)
     start = as_datetime(START_S + 100)

@@ -9,7 +9,7 @@ from duecast.model.units import as_datetime, format_rate, format_time
 from duecast.planner.planner import Planner
 from duecast.planner.plans import Promise
 from duecast.planner.rations import Ration
-from duecast.planner.repair import MILDEST, Means, crossing, is_overbooked, try_to_mend
+from duecast.planner.repair import MILDEST, Means, crossing, is_overbooked, overbooked_cells, try_to_mend
 from duecast.planner.timetable import Limit
 
 MOST_DECLARATIONS = 64
@@ -65,10 +65,12 @@ class Declaring:
     def _try(self, declaration: Declaration, *, keep: bool, quick: bool = False) -> tuple[list[str], list[str], bool]:
         """Which promises would have to move, which cannot, and whether the moves were kept. A quick try stops early."""
         planner = self._planner
-        promises = [each for each in crossing(planner, set(self.links)) if not is_overbooked(planner, each, self.links)]
+        strains = {each: self._strain(each) for each in crossing(planner, set(self.links))}
         for link, record in self._records(declaration).items():
             self._capacity.try_out(link, record, self._now_s)
         try:
+            # One that a repair has put into the reserve need not leave it, but must not be made any worse off.
+            promises = [each for each, before in strains.items() if not before or self._strain(each) - before]
             with planner.draft() as draft:
                 hurt: list[Promise] = []
                 ration = Ration(0 if quick else 3)
@@ -81,6 +83,15 @@ class Declaring:
         finally:
             for link in self.links:
                 self._capacity.try_out(link, self._capacity.record(link), self._now_s)
+
+    def _strain(self, promise: Promise) -> set[tuple[Limit, int, int]]:
+        """Where it reaches into the reserve of these links, and where beyond."""
+        if not is_overbooked(self._planner, promise, self.links):
+            return set()
+        limits = Limit.BOOKABLE, Limit.CAPACITY
+        return {
+            (limit, *cell) for limit in limits for cell in overbooked_cells(self._planner, promise, self.links, limit)
+        }
 
     @property
     def _limit(self) -> Limit:
