@@ -184,3 +184,19 @@ def test_a_follower_goes_on_serving_through_a_landing_that_it_has_not_heard_of(s
 def test_a_mover_that_believes_itself_alone_is_kept_out(site: Site) -> None:
     with pytest.raises(Conflict, match="another mover"), open_store(site.folder, []):
         pass
+
+
+def test_one_whose_store_took_longer_than_a_lease_to_give_it_the_seat_holds_it_all_the_same(
+    site: Site, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def wait_for_a_dead_machine(path: Path, target: Path) -> Path:
+        monkeypatch.undo()
+        time.sleep(2 * LEASE_S)
+        return path.rename(target)
+
+    seat = Seat(site.folder, "host:1", LEASE_S)
+    seat.look()
+    start_s = time.monotonic()
+    monkeypatch.setattr(Path, "rename", wait_for_a_dead_machine)
+    assert seat.take()
+    assert seat.until_s > start_s + 2 * LEASE_S

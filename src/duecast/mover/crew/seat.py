@@ -89,7 +89,7 @@ class Seat:
             if int(door.name.partition("@")[2]) <= token.term:  # or this mover has been overtaken already
                 with suppress(FileNotFoundError):
                     door.rename(self.door)
-                    return True
+                    return self.holds() or self.beat()  # a network file system can take a minute over a rename
         self.until_s = -math.inf
         return False
 
