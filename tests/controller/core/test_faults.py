@@ -449,6 +449,14 @@ def test_a_controller_that_hears_nobody_doubts_itself_before_it_calls_every_site
         assert len(stage.told("site_down")) == down
 
 
+def test_after_it_has_heard_nobody_a_site_has_a_whole_silence_to_get_through_again() -> None:
+    stage = Stage("a-b b-c")
+    for silent, wait_s, down in ("abc", 8, 0), ("c", 9, 0), ("c", 2, 1):
+        stage.silent = set(silent)
+        stage.wait(wait_s)
+        assert len(stage.told("site_down")) == down
+
+
 @pytest.mark.parametrize("healed", [False, True])
 def test_a_miss_names_a_fault_even_if_only_other_repairs_were_in_its_way(healed: bool) -> None:
     stage = Stage("a-b b-c c-d d-e")

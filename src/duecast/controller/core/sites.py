@@ -227,10 +227,12 @@ class Sites:
         passed_s, self._checked_s = now_s - self._checked_s, now_s
         self._wait_for_stragglers()
         # A controller that was paused knows nothing of the sites. One that hears none of them doubts itself for a time.
-        deaf = passed_s > settings.silence_s / 2 or 1 / 3 < (now_s - self._heard_any_s) / settings.silence_s < 2
+        paused, deaf = passed_s > settings.silence_s / 2, 1 / 3 < (now_s - self._heard_any_s) / settings.silence_s < 2
         silent = []
         for site, state in enumerate(self._states):
-            if deaf:
+            if deaf and not paused and state.heard_s > self._heard_any_s - settings.silence_s / 3:
+                state.heard_s = now_s  # it fell silent with the rest, and TCP may wait as long again before it retries
+            elif deaf or paused:
                 state.heard_s = min(now_s, state.heard_s + passed_s)
             elif now_s - state.heard_s >= settings.silence_s and site not in self._planner.down:
                 silent.append(site)
