@@ -5,7 +5,10 @@
 at once. The libtorrent swarm knows all its peers at the start; the *near* swarm is also told the map, and peers only
 with the nearest. Duecast asks for the earliest promise. The limit is the smallest cut, here four links.
 
-Each figure is **one run** with seed 1, on 32 shared cores at the load shown. rclone ran only at 15 MB, since 250 MB
+**Now:** 250 MB takes 1.04 to 1.11 times the limit, in 18 runs with 12 seeds on 41 separate machines
+([Packed trees](#packed-trees)). The sections before that one tell how it got there, with the figures of their time.
+
+Each figure here is **one run** with seed 1, on 32 shared cores at the load shown. rclone ran only at 15 MB, since 250 MB
 would take it about 25 minutes; sizes differ, so compare the rows of equal size. Bytes are the kernel's, with headers.
 
 | One copy | MB | Finish | × limit | Link bytes ÷ delivered | Source's ÷ size | Load |
@@ -89,7 +92,7 @@ of it. With real movers, on a machine that ran nothing else but that the race al
 | 6 | 42.1 s | 1.45 | 1.30, 1.28 | 1.22 | 1.32 |
 | 10 | 42.1 s | | 1.41 | 1.21 | 1.27 |
 
-So **1.2 is met from three of seven sources at 250 MB, and missed from four.** Seeds 3, 6 and 10 were picked for the
+So **1.2 was met with three of seven seeds at 250 MB, and missed with four.** Seeds 3, 6 and 10 were picked for the
 larger size as among the simulator's worst, and there it is met once and missed twice by a hair. A limit of 42.1 s means that
 the source's five links and every destination's five must all be full from first to last. Links carried 1.39 times what
 was delivered, as before, and the source 1.10 to 1.15 times the size (1.64 with seed 2). On the busy machine, at loads of
@@ -100,3 +103,102 @@ lacked, and then ran flat out to the end. We guessed that taking the *lowest* of
 link take a scattered chunk. That is the last column: one gain, two losses, and not kept.
 
 Simulated volume did not fall: `steady` went from 527.5 to 528.0 PB, and `overload` from 737.3 to 743.5, which is noise.
+
+## Packed trees
+
+**Where the time went.** The simulator cannot say, since its chunks need a round for each hop. So we wrote a model of real
+movers around the real controller and picker: `python -m bench.race.modelled`. Its first draft, not fitted to them, gave 1.05, 1.19, 1.30,
+1.25, 1.11, 1.35 and 1.32 for the seven seeds above, so the fault was in the orders. It was not the start, nor the last
+chunks. With seed 6 the source had sent everything after 43 s, but the slowest site had been falling behind all along, to
+500 chunks. A site that needs all five of its links has something to take on each only if it is far enough behind.
+
+So we tried rules in the same model of movers, without a controller. Eleven seeds at 250 MB; times the limit:
+
+| A link takes | Seed 6 | Worst |
+|---|---|---|
+| The lowest chunk that the neighbour has | 2.59 | 2.59 |
+| The highest | 1.85 | 1.85 |
+| Any, at random | 1.55 | 1.55 |
+| What the fewest neighbours have, and of those any | 1.34 | 1.34 |
+| What the fewest sites have, with perfect knowledge | 1.24 | 1.26 |
+| Its share of 5 packed trees, and then the lowest | 1.11 | 2.07 |
+| ... of 10 | 1.12 | 1.56 |
+| **... of 20** | 1.12 | 1.12 |
+| ... of 40 | 1.12 | 1.12 |
+| ... of 20, and nothing else | 1.11 | 1.11 |
+| ... of 20, and then the highest | 1.10 | 1.10 |
+
+**Wrong guess: that a cleverer swarm would do.** Even perfect rarest-first misses. Edmonds' theorem says that trees can
+fill the smallest cut, and they are easy to find here: three passes, in which each of 20 trees moves to the links that the
+others load least, fill it exactly from all 40 sources. With links of random rates they come within 6% on average, and 9% at
+worst. The last row would need a change in the movers, for 2%, and was left.
+
+That is `planner/packing.py`. The dataset is dealt to the trees in stripes of two chunks, and each link's orders list its
+stripes before any other work ahead. Movers, bookings and pacing are as they were. Two things went wrong on the way:
+
+- **Bookings that fall due go first, and by other trees.** With stripes simply dealt in turn, a booking took from the source
+  what had just left it by another link, which slowed the trees, so that more fell due. Three sources missed, by up to 1.27.
+  Now a stripe goes to a tree that starts with its booked link. That is why the deal is kept from one replan to the next.
+- **Thin links.** The first version packed only the links that the swarm uses, and so could plan for less than half of the
+  real cut. On uneven links it took 1.40 where the swarm took 1.18. Now it uses every link into a destination.
+
+In the model, from all 40 sources with the tightest limit; the mean, the worst, and how many are over 1.2:
+
+| | Swarm (`89d1b8a`) | Packed (`5b6eee2`) |
+|---|---|---|
+| 250 MB, soonest | 1.20, 1.35, 21 | **1.09, 1.17, 0** |
+| ... with a far deadline | 1.19, 1.37, 22 | 1.09, 1.14, 0 |
+| ... uneven links, soonest | 1.05, 1.16, 0 | 1.04, 1.08, 0 |
+| ... uneven links, far deadline | 1.07, 1.26, 2 | 1.05, 1.09, 0 |
+| 100 MB, soonest | 1.41, 1.57, 39 | 1.22, 1.44, 26 |
+| 15 MB, soonest | 2.41, 2.94, 40 | 2.16, 2.38, 40 |
+
+What is left is 3 to 4 s at any size, probably for filling and emptying trees some ten hops deep. So 100 MB often misses.
+
+**With real movers.** The race needs about 15 cores, and we had no quiet machine that large. So it ran with one core for each
+site on 40 machines, and the controller on another (`python -m bench.race.apart`), at the same rates, slots and sizes. Their
+packets are larger than the lab's, which spares CPU and headers; movers still pace payload to 95% of the rate. The old and the new
+controller took turns, with the same movers, and the old one does much as it did in the lab. Every run, at 250 MB:
+
+| Seed | Source | Limit | Swarm, lab | Swarm | Packed |
+|---|---|---|---|---|---|
+| 1 | chi | 52.6 s | 1.05 | | 1.06, 1.04 |
+| 2 | lax | 42.1 s | 1.16 | | 1.06 |
+| 3 | gru | 42.1 s | 1.25, 1.27 | 1.20 | 1.08, 1.07 |
+| 4 | gru | 42.1 s | 1.21 | | 1.08 |
+| 5 | syd | 52.6 s | 1.06 | | 1.06 |
+| 6 | icn | 42.1 s | 1.30, 1.28 | 1.33, 1.30, 1.27 | 1.08, 1.08, 1.09 |
+| 10 | icn | 42.1 s | 1.41 | 1.33 | 1.09, 1.11, 1.09 |
+| 13 | scl | 42.1 s | | 1.24 | 1.07 |
+| 22, 37, 64 | chi, nrt, jnb | 42.1 s | | | 1.08, 1.09, 1.08 |
+| 58 | kix | 42.1 s | | 1.19 | 1.07 |
+
+The last runs of seeds 1, 3 and 10 were at `0a0344d`. With seed 1, 100 MB took 1.07 and 15 MB 1.41. **On one machine with 8
+cores the race is bound by CPU, and packing gains nothing:** seeds 1 and 6 took 1.59 and 1.93, and before it 1.54 and 1.91.
+
+**The rivals again,** one run each, in the lab on those 8 cores, of which the swarms used 5 or 6 on average. Duecast's bytes
+are from there too. Only the first column of times is a race on the same machine.
+
+| | MB | On 8 cores | On 41 machines | Link bytes ÷ delivered | Source's ÷ size |
+|---|---|---|---|---|---|
+| One copy: rclone | 15 | 92.0 s | | 2.85 | 31.4 |
+| ... Duecast | 15 | 6.1 s | 4.5 s | 1.39 | 1.51 |
+| One copy: swarm | 250 | 99.9 s | | 2.33 | 2.21 |
+| ... near swarm, seeds 1 and 6 | 250 | 99.8, 93.3 s | | 2.35, 2.20 | 2.43, 1.92 |
+| ... Duecast, seeds 1 and 6 | 250 | 83.6, 81.4 s | 55.0, 46.0 s | 1.37, 1.37 | 1.40, 1.35 |
+| The mix, last and mean: rclone | 15 | 141.6, 66.4 s | | 3.10 | |
+| ... Duecast | 15 | 20.8, 18.0 s | 14.0, 10.6 s | 1.56 | |
+| The mix: swarm | 40 | 49.4, 36.1 s | | 2.39 | |
+| ... near swarm | 40 | 42.0, 32.8 s | | 2.30 | |
+| ... Duecast | 40 | not on time | 29.4, 22.3 s and 29.4, 22.5 s | | |
+
+Before packing the mix took 29.1 and 22.7 s on the 41 machines. On 8 cores, which cannot fill its links, the 40 MB mix
+did not keep its earliest promises: in three runs of three, and in two of two before packing. The race then stops without a time.
+
+**What it costs.** Only a copy that is spread and is the *only* promise is packed. One more promise, however small, brings
+back the swarm: the trees would have to share links by deadline, and we did not build that. So busy backbones are planned as
+before, and with seed 1 `steady` (534.8 PB, proofs for 50.3% of refusals), `overload` (770.1, with prices 837.0) and
+`urgent` (363.2) did not move. While a copy is packed, orders list 22,000 fetches instead of 6,000, and a replan takes about
+50 ms instead of 35. For 600 destinations among 1,000 sites that is 770,000 instead of 250,000, and 1.4 s instead of 0.9. In the
+simulator, where deep trees cost a round a hop, a lone 75 TB copy is slower: 1.43 times the limit instead of 1.38. At 300 TB
+both take 1.10.
