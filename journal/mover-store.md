@@ -15,8 +15,25 @@ is its file, 48 bytes and the file's name.
 
 Only the third was built; the others were ruled out on paper. `python -m bench.movers files`, 100,000 files of 100
 bytes, on a machine loaded to about twice its cores: publish 9.7 s, fetch 3.0 s, land 7.1 s. That is 14,000 files a
-second against the 2,000 that `files_per_s` assumes. Above 64 files a landing calls `syncfs` once and does not sync
-each, so it can be held up by others who write to the same filesystem.
+second against the 2,000 that `files_per_s` assumes.
+
+**Syncing a landing.** Above 64 files it used to call `syncfs`, which waits for all that others have written: 838 files once took 38 s on
+a machine with a dozen labs. `python -m bench.landing`, on a machine of its own with a fast disk, in seconds, three runs each in turn:
+
+| Files | Others | `syncfs` | Each file, 32 at once | As built |
+|---|---|---|---|---|
+| 838 | idle | 0.06 to 0.09 | 0.10 to 0.15 | 0.06 to 0.08 |
+| 838 | have left 4 GB unwritten | 0.79 to 1.11 | 0.13 to 0.17 | 0.14 to 0.16 |
+| 838 | keep dirtying 4 GB, which the kernel lets lie | 1.12 to 1.63 | 0.13 to 0.15 | 0.14 |
+| 838 | saturate the disk | 2.55 to 3.01 | 5.27 to 7.07 | **3.01 to 3.22** |
+| 10,000 | idle | 0.63 to 0.76 | 1.29 to 1.35 | 0.73 to 0.76 |
+| 10,000 | have left 4 GB unwritten | 1.48 to 1.71 | 1.23 to 1.43 | 1.33 to 1.60 |
+
+We expected a sync of each file to be the cure. On a saturated disk it is worse, since each waits for a flush: one at a time, 838 took 41 to
+110 s. So the likelier way goes first, by the machine's unwritten bytes, and the other races it if it is slow. A landing no longer depends on
+how much others have left unwritten, but **it still waits at a disk that they saturate,** and the 38 s were not reproduced. Syncing each file takes
+three times the CPU; syncing while still creating took ten times, in contention for the interpreter. Large files do not notice: `bench.cpu` gave
+86% of rclone with BLAKE3, in one run.
 
 Large files are hard-linked into the staged tree, not renamed. The parts then stay readable for neighbours during the
 landing, and a crash leaves nothing to undo. A test fails every sync of a landing in turn, and finds a whole replica or

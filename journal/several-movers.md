@@ -100,3 +100,4 @@ serving through a change if their loans outlived the lead. Then a successor woul
 them, and we chose the rule that is easy to check: nothing outlasts the lead's own lease.
 
 The same check found 4 chunks of 39,000 that were verified twice. Their mover had frozen between the hash and the sync.
+[movers-that-go.md](movers-that-go.md) says what was done about both.
