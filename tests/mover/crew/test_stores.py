@@ -15,6 +15,7 @@ from duecast.mover.store.disk import locked, open_store
 from duecast.mover.store.interface import Copy
 from duecast.mover.store.lead_copy import LeadCopy
 from duecast.mover.store.spool import MEMORY_BYTES, Spooled
+from duecast.mover.store.tree import FolderTree
 from tests.mover.store.media import CHUNK_BYTES, fill
 from tests.mover.trees import awkward_tree, describe, flip_bit
 
@@ -200,3 +201,17 @@ def test_one_whose_store_took_longer_than_a_lease_to_give_it_the_seat_holds_it_a
     monkeypatch.setattr(Path, "rename", wait_for_a_dead_machine)
     assert seat.take()
     assert seat.until_s > start_s + 2 * LEASE_S
+
+
+@pytest.mark.parametrize("touched", [False, True])
+def test_a_new_lead_vouches_for_what_the_last_one_landed_without_hashing_it_unless_it_was_touched(
+    site: Site, monkeypatch: pytest.MonkeyPatch, touched: bool
+) -> None:
+    *_, old = site.lead()
+    assert fill(old, site.original).land(1.0)
+    *_, new = site.lead()
+    if touched:
+        flip_bit(max(Path(old.location).iterdir(), key=lambda path: path.lstat().st_size), 0)
+    else:
+        monkeypatch.delattr(FolderTree, "_read_files")
+    assert new.land(1.0) != touched

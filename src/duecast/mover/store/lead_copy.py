@@ -45,6 +45,19 @@ class LeadCopy(SharedCopy):
         self._mark([hint for hint, chunk in self._read_marks()[1].items() if good >> chunk & 1])
         return good
 
+    def _note_fingerprint(self) -> None:
+        """For a successor, which would hash the whole replica before it reported a landing that is just in time."""
+        super()._note_fingerprint()
+        if self._fingerprint:
+            with suppress(OSError):  # one that is lost or torn only costs that hashing
+                (self.folder / "fingerprint").write_bytes(self._fingerprint)
+
+    def _is_untouched(self) -> bool:
+        if self._fingerprint is None and self.has_replica and not self.in_bucket:
+            with suppress(FileNotFoundError):
+                self._fingerprint = (self.folder / "fingerprint").read_bytes()
+        return super()._is_untouched()
+
     def _gather(self) -> Chunks:
         """Checks before it copies, as well as after."""
         wanted, tree = self._held.in_tree & ~self._held.in_parts, self._home.tree

@@ -1,7 +1,8 @@
-"""One dataset in a store that several movers share. Its folder has two things more than in `held`:
+"""One dataset in a store that several movers share. Its folder has three things more than in `held`:
 
     arrived/<chunk>.<who>   a hint: some mover has put that chunk in the parts. If it goes, the lead salvages the chunk.
     arrived/<chunk>         a mark: the same empty file, once the chunk has been synced
+    fingerprint             of the tree as it landed, for the next lead
 
 A chunk is held if `held` or `arrived` says so. Only the lead writes `held`, and it folds the marks into it.
 
