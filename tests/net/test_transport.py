@@ -86,6 +86,19 @@ async def test_callers_who_say_nothing_or_nonsense_keep_nobody_out(rig: Rig, mon
             assert await reader.readexactly(5) == b"hello"
 
 
+async def test_a_caller_that_gave_up_while_it_waited_costs_no_handshake(rig: Rig) -> None:
+    context, greeting = tls.client_context(rig.cluster.certificates, ("site", "b")), ssl.MemoryBIO()
+    with contextlib.suppress(ssl.SSLWantReadError):
+        context.wrap_bio(ssl.MemoryBIO(), greeting, server_hostname=tls.identity("site", "a")).do_handshake()
+    async with echoing(rig):
+        with socket.socket() as caller, contextlib.suppress(ConnectionResetError):
+            caller.connect(("127.0.0.1", rig.ports["a"]))
+            caller.sendall(greeting.read())
+            caller.shutdown(socket.SHUT_WR)
+            caller.setblocking(False)
+            assert not await asyncio.get_running_loop().sock_recv(caller, 100)
+
+
 async def test_a_server_with_another_sites_certificate_is_refused(rig: Rig) -> None:
     context = tls.client_context(rig.cluster.certificates, ("site", "a"))
     async with echoing(rig):

@@ -137,11 +137,11 @@ class Transport:
 
     async def _bear_with(self, address: str, failed: asyncio.Event) -> None:
         """One that answers our other calls is only slow. Every call that is raced costs the leader a TLS handshake."""
-        heard_s = asked_s = time.monotonic()
+        asked_s = time.monotonic()
         while not failed.is_set():
             silence_s = min(protocol.HEDGE_S * (1 + self._under_way / CROWD), CROWDED_HEDGE_S)
-            heard_s = max(heard_s, self._answered_s.get(address, heard_s))
-            if (left_s := min(heard_s + silence_s, asked_s + SLOW_S) - time.monotonic()) <= 0:
+            until_s = max(asked_s + protocol.HEDGE_S, self._answered_s.get(address, -math.inf) + silence_s)
+            if (left_s := min(until_s, asked_s + SLOW_S) - time.monotonic()) <= 0:
                 return
             with suppress(TimeoutError):
                 async with asyncio.timeout(left_s):

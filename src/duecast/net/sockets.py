@@ -3,6 +3,7 @@
 import asyncio
 import errno
 import logging
+import select
 import socket
 import ssl
 from collections.abc import Callable, Sequence
@@ -132,6 +133,8 @@ async def _secure(
             context.wrap_socket(raw, server_side=name is None, server_hostname=name, do_handshake_on_connect=False)
         )
         secured.getpeername()  # raises if the caller has left already, in which case it has not been wrapped
+        if name is None and _has_hung_up(secured):
+            raise ConnectionResetError("it gave up while it waited")
         while True:
             try:
                 secured.do_handshake()
@@ -143,6 +146,13 @@ async def _secure(
                 transport = TlsTransport(secured, greet())
                 unless_done.pop_all()
                 return transport
+
+
+def _has_hung_up(caller: socket.socket) -> bool:
+    """Its greeting can still be read. A server that is behind would answer only such callers, and so stay behind."""
+    poll = select.poll()
+    poll.register(caller, select.POLLRDHUP)
+    return bool(poll.poll(0))
 
 
 async def _ready(
