@@ -141,19 +141,21 @@ async def test_a_follower_that_is_told_to_stop_just_as_it_loses_its_lead_does_st
     rig: Rig, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     async def tidy_up_slowly(*_: object) -> None:
+        following.set()
         try:
             await asyncio.Event().wait()
         finally:
             tidying.set()
             await asyncio.sleep(0.2)
 
-    tidying = asyncio.Event()
+    following, tidying = asyncio.Event(), asyncio.Event()
     await rig.stop("a.2")
     monkeypatch.setattr(Follower, "_count_space", tidy_up_slowly)
     await rig.start("a.2")
-    lead_stops = asyncio.create_task(rig.stop("a"))
-    await tidying.wait()
-    async with asyncio.timeout(10):
+    async with asyncio.timeout(20):
+        await following.wait()
+        lead_stops = asyncio.create_task(rig.stop("a"))
+        await tidying.wait()
         await asyncio.gather(rig.stop("a.2"), lead_stops)
 
 
@@ -161,16 +163,17 @@ async def test_a_follower_whose_lead_has_gone_works_on_until_its_grant_runs_out(
     rig: Rig, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     async def note(follower: Follower) -> None:
+        following.append(follower)
         try:
             await run(follower)
         finally:
             left_s.append(follower._crew.grant.until_s - time.monotonic())
 
-    left_s, run = list[float](), Follower.run
+    following, left_s, run = list[Follower](), list[float](), Follower.run
     await rig.stop("a.2")
     monkeypatch.setattr(Follower, "run", note)
     await rig.start("a.2")
-    await asyncio.sleep(0.2)
+    await until(lambda: following and following[-1]._crew.grant.number)
     await rig.stop("a")
     await until(lambda: left_s)
     assert left_s[0] < 0.01
