@@ -156,6 +156,7 @@ async def test_a_follower_that_is_told_to_stop_just_as_it_loses_its_lead_does_st
         await following.wait()
         lead_stops = asyncio.create_task(rig.stop("a"))
         await tidying.wait()
+    async with asyncio.timeout(10):
         await asyncio.gather(rig.stop("a.2"), lead_stops)
 
 
