@@ -59,7 +59,11 @@ class Keeper:
         self._troubled_s: dict[str, float] = {}
 
     def spawn(self, work: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
-        return self._tasks.create_task(work)
+        try:
+            return self._tasks.create_task(work)
+        except RuntimeError:  # the mover is stopping, and a caller at its port has not heard yet
+            work.close()
+            raise
 
     async def recover(self, wait_s: float) -> None:
         copies, losses = await on(self.threads.write, self.store.recover)

@@ -1,11 +1,13 @@
 """Site `a` has two movers, `b` three and `c` one. Crashes and freezes are in tests/cluster/test_several_movers.py."""
 
 import asyncio
+import inspect
 import socket
 import threading
 import time
 from collections import Counter
 from pathlib import Path
+from typing import Any
 
 import pytest
 from aiohttp import ClientSession, WSServerHandshakeError
@@ -19,6 +21,7 @@ from duecast.mover.crew.follower import Follower
 from duecast.mover.crew.seat import Seat
 from duecast.mover.crew.stores import FollowerStore
 from duecast.mover.dialer import Dialer
+from duecast.mover.keeper import Keeper
 from duecast.mover.link import LinkSocket
 from duecast.mover.store.disk import open_store
 from duecast.mover.store.lead_copy import LeadCopy
@@ -241,6 +244,15 @@ async def test_the_record_of_a_removal_has_the_chunks_that_the_lead_had_not_yet_
     await until(lambda: rig.recorded("a", "dropped"))
     dropped = from_runs(rig.recorded("a", "dropped")[0]["chunks"])
     assert all(dropped >> line["chunk"] & 1 for line in rig.recorded("a", "transfer"))
+
+
+async def test_work_that_comes_as_a_mover_stops_is_refused_and_not_left_lying() -> None:
+    unused: Any = None
+    async with asyncio.TaskGroup() as tasks:
+        keeper, work = Keeper(unused, unused, unused, unused, tasks), asyncio.sleep(0)
+    with pytest.raises(RuntimeError):
+        keeper.spawn(work)
+    assert inspect.getcoroutinestate(work) == inspect.CORO_CLOSED
 
 
 async def _no_answer(*_: object) -> None:
