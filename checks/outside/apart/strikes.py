@@ -73,7 +73,7 @@ def set_date(clock: Beacon, error_s: float = 0.0) -> None:
 
 
 async def _keep_old_disk(here: Machine, number: int, strike: Strike) -> None:
-    if here.clock.now() < here.clock.zero_s + strike.at_s - SNAPSHOT_S:
+    if here.clock.now() < here.clock.zero_s + strike.at_s:
         await here.clock.until(strike.at_s - SNAPSHOT_S)
         disk, now_s = here.kit.disk(here.name), here.clock.now()
         here.notebook.note(Struck(now_s, number, Fault("old", strike.harm, [here.name], now_s)))
