@@ -28,7 +28,8 @@ rule on a 40% loss untried. A machine cannot be told that it leads, so power los
 
 ## Where the check was wrong
 
-None of these changes a rule, a limit, the load or a seed's faults.
+None of these changes a rule, a limit, the load or a seed's faults. One rule did change as it was extended: a proof's check
+no longer counts chunks on a disk that we have since swapped or damaged. The phase that had that rule hurts no disk.
 
 - **Finding 21 was the check's own.** By experiment: flip a bit, publish, flip it back, and the copy never lands, rightly; publish
   first, and it does. `changed source` now hits the same tree, but once its publication has been answered (aad3b51).
@@ -56,12 +57,21 @@ synced, but the kernel stays up, and any `fsync` there also saves all renames. S
 | drills 1, 3 and 4 | 2639e6e to after f129535 | | | | | none |
 | **16 machines,** 1 | 2639e6e | 537 of 997 | 52 of 1,541 | 75 | 18.0 s | **two: findings 26 and 27** |
 | **16 machines,** 2 | after 2ce2ae5 | 492 of 946 | 38 of 1,483 | 78 | 24.2 s | **one: finding 28** |
+| storm 33 | 1fa797d | 166 of 339 | 29 of 442 | 59 | 2.5 s | none |
+| crews 33 | 1fa797d | 153 of 302 | 7 of 462 | 62 | 3.3 s | none |
+| leaf 33 | 1fa797d | 162 of 294 | 18 of 467 | 15 | 2.8 s | none |
+| **16 machines,** 3 | 1fa797d | 537 of 937 | 36 of 1,630 | 71 | 20.9 s | none |
+| leaf 34, and drills 34 | after 45021b8 | 164 of 296 | 19 of 471 | 11 | 2.1 s | none |
+| **16 machines,** 1, after the fixes | after 45021b8 | 532 of 995 | 45 of 1,553 | 75 | 17.8 s | none |
 
 The slowest answers on 16 machines and in `blackout` waited for a quorum. No yes, replica or verified chunk was lost to a power loss.
 
 26. **A client was answered and not warned.** After every machine had lost its power, a leader took over just after a last call. It
-    answered a read with `at_risk` 0.6 s before the promise. One late destination was warned after it, and one never.
+    answered a read with `at_risk` 0.6 s before the promise. One late destination was warned after it, and one never. Fixed in 2ce2ae5.
 27. **A miss was blamed on planned maintenance,** which had been accepted as hurting nobody. The destination had been down and full.
+    Behind it was a broken promise: a planned change ignored promises that were already in the link's reserve. Fixed in f129535 and 45021b8.
 28. **A warning reached the event streams 0.2 s after the promise,** 1.3 s after it was decided. For its first 7 s a leader that had
     just been started told everything 1 to 3 s late, with a healthy ledger and 365 calls to answer. One read did show the miss in time.
-29. **The leader compiled two kernels while it served,** by the dates of their cache files. One replan step took 1.9 s for that.
+    The streams had waited behind their own token's calls. Fixed in 45021b8.
+29. **The leader compiled two kernels while it served,** by the dates of their cache files. One replan step took 1.9 s for that. Fixed; none was
+    compiled in the next run.
