@@ -75,3 +75,27 @@ The slowest answers on 16 machines and in `blackout` waited for a quorum. No yes
     The streams had waited behind their own token's calls. Fixed in 45021b8.
 29. **The leader compiled two kernels while it served,** by the dates of their cache files. One replan step took 1.9 s for that. Fixed; none was
     compiled in the next run.
+
+## An independent review
+
+A reviewer who wrote none of it read every change since 9af6d3d to an existing test, stand-in, seeded trial or check, and to the promises.
+The audit's rules and the lab's faults did not change.
+
+| Change | Verdict |
+|---|---|
+| aad3b51: a source is edited only once published | As strict: the same tree and dice. An edit *during* hashing, which it hit by chance, is left to the stores' own tests. |
+| 98f0770: slow readings are taken again; code moved | As strict. No tolerance was added, and the old phases keep their dice, load and limits. They are judged by more rules. |
+| 98f0770, 1fa797d: planted violations | No rule changed. A rate planted on all links proves a little less about its rule than one planted on a single link. |
+| ec334f6: proofs ignore chunks on a hurt disk | More lenient, but only in phases that did not have the rule. |
+| `test_callers`, `test_shares`, `test_dealing`, `test_faults`, the stand-ins | As strict. Times shrank with the lease. The patience for each call went with its design, and a test with a hanging socket replaces it. |
+| A bucket's lease test; a mark after a removal | The first is stricter: a real stale deletion. The second no longer expects an error, and still asserts that nothing is held. |
+| Seeded trials | Stricter: two more checks and one more planted bug. |
+| 93dbffa: a follower's time to stop | **Looser,** 20 s for 10 s. Restored, and it passes. |
+| `abandoned` and `salvaged` lines | The first hid refetches for two versions, and is gone. Nothing reads the second, and it excuses nothing. The audit knows no crews. |
+| b686210: no chunk is finished in the last moment of a grant | **Keeps the rule, but need not save a byte.** The chunk is dropped before its hash, so it has no line, and the next mover fetches it whole. Only the kernel's counters bound that, at two chunks for each fault. |
+| 64c4131: a new lead trusts the last one's fingerprint | **Narrows a promise:** a mover that had restarted used to hash a replica before it vouched for it. A write still shows; rot waits for the background check. |
+
+Reading the code found two races in a shared store, each of which marks a chunk that is not safely there. A part that stayed open through a landing
+took the next chunk into a deleted file. And a sync that failed on the thread that places went unheard by the thread that marks. Both were
+reproduced on the store alone, and neither has been seen in a run. No fault was found in the patches, the troubles' numbers, reads during
+an unsaid yes, the bucket's fence or packed trees. The shared limits equalled the old ones in 12,000 random comparisons.
