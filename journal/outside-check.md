@@ -313,7 +313,7 @@ In none was a replica wrong, a yes lost, a miss silent or a rate exceeded. The t
     the check did that: it flipped a bit 0.6 s before that tree's publication was answered, so "putting it back" spoilt what had been
     published. The disks are gone, so that is not proved. The check was left as it is.
 22. **Nobody was told why,** which no rule noticed. The source reported the damage while the leader was frozen, and never again, so there
-    was no `site_trouble`. For 200 s the request blamed a link that had long recovered, and gave an estimate. Not fixed.
+    was no `site_trouble`. For 200 s the request blamed a link that had long recovered, and gave an estimate. [Since fixed](true-causes.md).
 23. **Five false alarms** of "fell behind its orders", while movers failed; four of them at a load of 25 to 30. As finding 14. Not fixed.
 24. **A follower lost a SIGTERM** that came in the instant its lead was killed. It followed the next lead until it was killed, 10 s later.
     Probably its task group reported the lost lead in place of the cancellation. Finding 19 may have been this too.

@@ -43,6 +43,14 @@ known. Plans avoid sending *through* such a site unless there is no other way.
 
 At 6a138c1 it was 108 of 61,149, by the same seven faults, again with 3 false alarms.
 
+At 9d1a892 it is **131 of 61,736 (0.21%), with 2 false alarms,** and neither the audit nor the referee finds a promise broken. These totals
+are the same as at c272ce2, before [the work on causes](true-causes.md).
+
+| Cause, as the audit has it | Missed | Least notice | Median notice |
+|---|---|---|---|
+| mia, mil, fra or icn down, and back with an empty disk | 70 | 4 m 47 s | 7 m to 18 h, by site |
+| maa, hel, osl or yul down | 61 | 3 m 47 s | 5 to 8 m; 9 h 41 m for yul's two |
+
 The long notices are sources that lost the only copy. The price of few false alarms is the short notice for the others,
 though they were `at_risk` from the moment the site fell silent. A link is treated the other way, as staying low, because
 an operator who declares a loss expects to hear at once what it costs. Where losses last only a slot or two that gives
