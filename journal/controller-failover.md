@@ -27,6 +27,9 @@ etcd; stand-ins for the movers. One run each, on 32 shared cores at a load avera
 | 1,000 sites, first version | 8.7 to 10 s; two runs never finished | 3.5 to 4.0 s |
 | ... with the lobby, 500 active | 5.3 s | 5.5 s |
 
+- On slower machines, 20,000 active are at the limit. In four runs of `9af6d3d` a frozen leader held answers for 7.0, 9.4, **10.8** and
+  **11.3 s**, and a killed one for 7.9 to 9.7 s. At `310dff2`, in two runs, it was 7.2 and 9.7 s, and 8.1 and 8.8 s. Versions in between took up to
+  12.8 s, partly by [a fault in the client](starved-leader.md#wrong-turns).
 - Two seconds of each are the lease.
 - Reading 20,000 promises into a core takes about 2.6 s of CPU. The first repair took 1.1 s more, to sift every plan
   against holdings that had been deduced from that very plan; now it takes 0.1 s. That is less than the gain in the

@@ -63,6 +63,23 @@ site takes a quarter of one, a loss about as long, and an election up to 3 s. Mo
 The kill came in mid-slot; at a slot's start it would have made that slot's plan late too. And these faults are mild for
 such a mesh: they took one relay of 400 and part of one link, and only eight repairs were needed in the whole run.
 
+### Where that time goes
+
+| Fault | Noticing it | From then to every mover's plan | With slots of five minutes, noticing takes |
+|---|---|---|---|
+| a site dies | 7.5 s of silence, and up to 0.4 s for the leader's tick | 0.5 s | 10 s |
+| a link loses 40% | about 7.5 s of measuring, and up to 1.5 s for the mover's next report | 0.5 s | about 17 s |
+| the leader dies | 2.7 s: the lease, and etcd's look at it | 1.9 s | 2.7 s |
+
+So with real slots a tenth of one, 30 s, is enough for all three. With slots of 30 s it is not, and nearly all of the time is evidence.
+
+- The wait for the report was needless. A loss is now reported as soon as it is sure, which should save 0.6 s on average here. The
+  evidence is the same. That has a test, and has not been timed on machines.
+- A takeover has no one thing to cut. Alone on a core, reading the ledger takes 0.2 s, the reports 0.1, the replan 0.7 and the
+  orders 0.3. With far deadlines, [shared limits](thousand.md#far-deadlines) took it from 1.7 to 1.4 s, one run each.
+- We left the waits alone. A silence under 2.5 s is less than two of the stretched beats. A closed connection would tell of a crash at
+  once, but also of every restart and detour, and those would become false alarms.
+
 ## Noise, and what we did to the machines
 
 - The network is tunnelled, with an MTU of 1,500 and round trips of about 2 ms, so **no long path was tried**. The tunnels use

@@ -32,9 +32,8 @@ No destination was late in any run. The strict referee agreed with the audit in 
 - A plan's lag runs from the start of a slot, or from the controller's learning of a fault. After the kill it runs from
   the takeover, which comes 2 to 2.5 s later. From the kill itself it is about 4 s, more than a tenth of a slot.
 - **The 17 s** began seconds after we had started six more clusters beside the run. Four of those stopped answering in
-  that minute. This leader kept its term and its movers, at 22% of a core, and few calls reached it. So we think that the
-  one process that plays all users was starved. That is inferred, not shown. It did not recur in the last run, of the
-  same seed, in which nothing that bears on it had changed.
+  that minute. This leader kept its term and its movers, at 22% of a core, and few calls reached it. We blamed the
+  process that plays all users. But [a starved leader](starved-leader.md) shows just these signs, and had faults that made it worse.
 - **The schedules** were a fault in the movers' accounts, not on the links. A mover notices a slot's end up to a tick
   late, and what arrived meanwhile was counted in neither slot. On a link that carries 40 chunks in all, one is more than
   the 2% that the audit allows. The first fix missed bytes that had waited to be read; both cases have a test.
@@ -64,34 +63,87 @@ over a second, since 47 arrive in every second of the failover. The leader used 
 
 ![The leader's load against the number of sites](growth.png)
 
-`python -m bench.growth --plot journal/growth.png` takes half an hour; we ran its points side by side.
-Requests have `thousand`'s full sizes, so the movers are stand-ins, and these runs are not audited. Each point is the mean
-of the last three slots of four minutes. Real movers cost more CPU and ledger writes: see above.
+`python -m bench.growth --plot journal/growth.png` takes half an hour; we ran its points on a machine of 8 cores, the small ones side
+by side, at `aecf8d4`. Requests have `thousand`'s full sizes, so the movers are stand-ins, and these runs are not audited. Each point
+is the mean of the last three slots of four minutes. Real movers cost more CPU and ledger writes: see above.
 
-| Sites | Requests a day | CPU | Memory | To and from movers | To the ledger |
-|---|---|---|---|---|---|
-| 40 | 3,000 | 4% | 244 MiB | 292 kB/s | 8 kB/s |
-| 200 | 3,000 | 8% | 263 MiB | 332 kB/s | 9 kB/s |
-| 1,000 | 3,000 | 11% | 322 MiB | 346 kB/s | 9 kB/s |
-| 40 | 480 | 2% | 215 MiB | 15 kB/s | 0.4 kB/s |
-| 200 | 2,400 | 6% | 251 MiB | 167 kB/s | 5 kB/s |
-| 1,000 | 12,000 | 30% | 384 MiB | 2,971 kB/s | 52 kB/s |
+| Sites | Requests a day | Hops booked a second | CPU | Memory | To and from movers (orders sent whole) | To the ledger | ... for each hop |
+|---|---|---|---|---|---|---|---|
+| 40 | 3,000 | 9 | 5% | 250 MiB | 21 kB/s (292) | 8 kB/s | 0.9 kB |
+| 200 | 3,000 | 19 | 9% | 265 MiB | 63 kB/s (332) | 10 kB/s | 0.5 kB |
+| 1,000 | 3,000 | 17 | 12% | 317 MiB | 124 kB/s (346) | 9 kB/s | 0.5 kB |
+| 40 | 480 | 0.7 | 3% | 217 MiB | 9 kB/s (15) | 0.4 kB/s | 0.6 kB |
+| 200 | 2,400 | 11 | 7% | 251 MiB | 52 kB/s (167) | 6 kB/s | 0.5 kB |
+| 1,000 | 12,000 | 107 | 38% | 384 MiB | 249 kB/s (2,971) | 55 kB/s | 0.5 kB |
 
-With the same traffic, everything grows more slowly than the sites. With traffic that grows too, CPU and memory are
-linear, but **bytes are not**: five times the sites bring 10 times the ledger's, and 12 to 18 times the movers'. The likely
-reason is that trees get longer, and that the trunks do not grow, so copies stay longer. And orders are always sent whole.
+With the same traffic, everything grows more slowly than the sites. With traffic that grows too, five times the sites used to bring
+12 to 18 times the movers' bytes, and 10 times the ledger's. Those were two different things.
 
-### Where it stops
+- **The ledger follows the work.** Nearly nine tenths of its bytes are plans. A larger backbone has longer trees, and more stripes
+  where its trunks are full, so five times the requests are 10 to 16 times the hops. For each hop the bytes stay the same.
+  (They are counted before compression, which leaves about a quarter.) In sites alone, this one is still worse than linear.
+- **The orders were waste.** A busy site gets them more often, and each lists all its work again: 93% of the movers' bytes. Now
+  each is a zstd patch on the one before (`net/patches.py`), and what is left is mostly inventories. Five times the sites bring
+  5.6 and 4.8 times the bytes.
 
-- **Long windows, already.** The timetable is dense: 32 bytes for each direction of each link in each round. With every
-  deadline a week away (`--sites 1000 --traffic growing --due-hours 168`) the leader took 2.7 GiB, the first request held
-  it for 7 s, and answers took up to **13 s**. With deadlines of up to a day (`bench.burst --scenario thousand`) it took
-  693 MiB, and 96 ms at p99. Until rows are shared, a large backbone must lower `horizon_slots`.
-- **Plans, at about 1,200 sites** with growing traffic and slots of 30 s: they took up to 2.6 s of the 3 s allowed. Slots
-  of five minutes leave ten times that.
-- **CPU, at about 1,500 to 2,000 sites**, by extrapolation. The beat cannot stretch further, and an admission searches
+| Orders at 1,000 sites, the same frames | kB/s | |
+|---|---|---|
+| whole | 2,347 | |
+| compressed, each by itself | 377 | It grows as before. |
+| differences, field by field | | Not built: every new field of `Orders` would need a rule, at both ends. |
+| **patches** | **27** | 1.5% of a core. Both ends still handle whole orders, so their CPU is as before. |
+
+**Patches first broke the case of 20,000 active.** Orders of a megabyte used to fill a slow reader's socket, and the leader then
+skipped to the newest. Patches fill nothing, so the stand-ins fell ever further behind, and requests were refused: answers of 23, 35
+and 80 s, in three of five runs. Now orders go whole while a megabyte is unconfirmed. The burst's p99 there was 0.7, 0.7, 1.1 and
+2.2 s before patches, and is 0.4 to 1.7 s in seven runs (median 1.2). At 1,000 sites, the rule costs 270 kB/s against 250.
+
+## Far deadlines
+
+On 1,000 sites nothing is booked more than two days ahead, since a week took 2.7 GiB and answers of 13 s. That default had not been
+measured. `python -m bench.burst --scenario thousand --active 500 --burst 100 --later 7` has deadlines of up to a week. Each figure
+is a run, on a machine of 8 cores.
+
+| | Before | After |
+|---|---|---|
+| a burst of 100 in 20 s, p99 | 0.18 s | 0.16, 0.16 s |
+| the worst while filling, 16 at once; it includes laying out the timetable | 5.1 s | 1.9, 2.9 s |
+| across a frozen leader, worst | 7.1 s | 5.5, 4.9 s |
+| across a killed one | 5.7 s | 5.6, 6.0 s |
+| the worst of eight huge questions, as soon as possible or sooner | 3.7 s | 1.5, 1.0 s |
+| the leader's memory | 1,135 MiB | 595, 590 MiB |
+
+- **Links of one rate share their limits** (`planner/limits.py`). Those were three quarters of the timetable. Four hours of `urgent`
+  and of `stormy` give the same histories as before.
+- **"As soon as possible" had no bound.** With 400 large copies booked, one such question took **12 s**. Its search now turns rough
+  after about 50 trees (1,300 on 40 sites), and the same questions take 3.2 s at most. Most promises are within a fifth of what they were,
+  either way. But of 59, five came 1.2 to 3.2 times later.
+- **Dear questions that pile up are hurried.** On full links a no costs 0.4 s, half of it for the offer. While a token has more
+  than 2 s of questions waiting, they get rough trees, no long search and no offer.
+
+**Full links still break the first promise there.** With `--active 600 --later 7` and larger copies, the worst answer:
+
+| | Filling | Burst | Beside a storm | Failover |
+|---|---|---|---|---|
+| `--larger 10` | 2.4 s | 0.4 s | 1.2 s | **10.3 s** |
+| ... with a horizon of one day | 8.1 s | 1.8 s | **15 s** | **21 s** |
+| `--larger 30`, before | **30 s** | **76 s** | **none in 95 s** | |
+| `--larger 30`, two runs | 4.8, 6.0 s | **23, 15 s** | **30, 28 s** | **47, 43 s** |
+| ... with a horizon of one day | 9.5 s | **11 s** | **21 s** | **43 s** |
+| ... with slots of five minutes | 3.8 s | 6.7 s | **14 s** | **27 s** |
+
+The leader then answers about three such questions a second, and turns the rest away to ask again; the last three columns ask 5, 7 and
+25 a second. A replan takes 7 s, most of it to sift and check plans of thousands of rounds. **A shorter horizon, which we used to
+advise, does not help:** the same copies fill the links sooner, and it is full links that make an answer dear.
+
+## Where it stops
+
+- **Full links, already,** as above.
+- **Plans, at about 1,000 sites** with growing traffic and slots of 30 s. In the worst slot they took 2.6 s of the 3 s allowed on one
+  machine. On slower ones they took 3.2 and 3.3 s before the changes above, and 2.9, 3.4, 3.5, 3.7 and 4.4 s after: the replan shares
+  the thread with dear refusals. Slots of five minutes allow ten times that.
+- **CPU, at about 1,300 to 2,000 sites**, by extrapolation. The beat cannot stretch further, and an admission searches
   the whole backbone, so its total grows with sites times requests.
 
-For 10,000 sites we would send orders as differences; put the movers' connections into front processes that hand the
-leader one batch a beat; share the limits of links with equal rates, and keep bookings sparse; and search for trees
-between regions first. None of that is built.
+For 10,000 sites we would put the movers' connections into front processes that hand the leader one batch a beat; keep bookings
+sparse; and search for trees between regions first. None of that is built.
