@@ -2,7 +2,7 @@
 
 import time
 from collections.abc import Callable, Iterator
-from contextlib import ExitStack
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
 import psutil
@@ -16,6 +16,7 @@ from duecast.mover.store.interface import Copy
 from duecast.mover.store.lead_copy import LeadCopy
 from duecast.mover.store.spool import MEMORY_BYTES, Spooled
 from duecast.mover.store.tree import FolderTree
+from duecast.mover.store.shared import SharedCopy
 from tests.mover.store.media import CHUNK_BYTES, fill
 from tests.mover.trees import awkward_tree, describe, flip_bit
 
@@ -215,3 +216,47 @@ def test_a_new_lead_vouches_for_what_the_last_one_landed_without_hashing_it_unle
     else:
         monkeypatch.delattr(FolderTree, "_read_files")
     assert new.land(1.0) != touched
+
+
+def test_a_part_that_was_left_open_through_a_landing_is_not_written_to_again(site: Site) -> None:
+    *_, copy = site.lead()
+    late = site.follower()
+    assert isinstance(late, SharedCopy)
+    site.receive(late, 0)
+    late.place(0b01)
+    assert fill(copy, site.original).land(1.0)
+    copy.discard(0b10)
+    late.look()
+    site.receive(late, 1)
+    late.place(0b10)
+    late.confirm(0b11)
+    copy.look()
+    assert list(copy.read(1)) == list(site.original.read(1))
+
+
+def test_a_chunk_is_not_marked_if_its_sync_failed_on_the_thread_that_places_the_next(
+    site: Site, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def fail(_: int) -> None:
+        raise OSError("the disk has failed")
+
+    @contextmanager
+    def place_the_next_once_free() -> Iterator[None]:
+        monkeypatch.setattr(follower, "_placing", lock)
+        yield
+        with suppress(OSError):
+            follower.place(1 << last)
+
+    site.lead()
+    follower = site.follower()
+    assert isinstance(follower, SharedCopy)
+    lock, last = follower._placing, follower.dataset.chunks - 1
+    site.receive(follower, 0)
+    follower.place(1)
+    site.receive(follower, last)
+    monkeypatch.setattr("duecast.mover.store.shared.MOST_UNSYNCED", 1)
+    monkeypatch.setattr("os.fdatasync", fail)
+    monkeypatch.setattr(follower, "_placing", place_the_next_once_free())
+    with suppress(OSError):
+        follower.confirm(1)
+    assert not follower.stored.held

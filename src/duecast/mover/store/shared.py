@@ -80,24 +80,27 @@ class SharedCopy(DiskCopy):
     def confirm(self, chunks: Chunks) -> None:
         with self._placing:
             placed, self._placed = chunks & self._placed, self._placed & ~chunks
-        self._sync_parts()
+            files = self._take_parts()  # at once, or the other thread might sync them, and alone hear of a failure
+        self._sync_parts(files)
         if placed:
             with _unless_gone():
                 self._mark([f"{chunk}{self._suffix}" for chunk in members(placed)])
 
-    def _sync_parts(self) -> None:
+    def _take_parts(self) -> list[int]:
+        files, self._unsynced = self._unsynced, {}
+        return list(files.values())
+
+    def _sync_parts(self, files: list[int]) -> None:
         """Through the descriptors that wrote, since only those are sure to hear of a failure."""
-        with self._placing:
-            files, self._unsynced = self._unsynced, {}
         try:
-            for file in files.values():
+            for file in files:
                 os.fdatasync(file)
         except OSError:
             with self._placing:
                 self._placed = 0
             raise
         finally:
-            for file in files.values():
+            for file in files:
                 os.close(file)
 
     def _mark(self, hints: list[str]) -> None:
@@ -123,9 +126,11 @@ class SharedCopy(DiskCopy):
         done_bytes = 0
         for part, start, size_bytes in self._ranges(chunk):
             path = self._parts.path(part)
+            if part in self._unsynced and _has_landed(self._unsynced[part], path):
+                self._sync_parts(self._take_parts())  # what is open may no longer be the part
             if part not in self._unsynced:
                 if len(self._unsynced) >= MOST_UNSYNCED:
-                    self._sync_parts()
+                    self._sync_parts(self._take_parts())
                 if not os.access(path, os.W_OK) and path.exists():
                     path.chmod(0o600)  # a landing that was cut short has made it read-only
                 self._unsynced[part] = os.open(path, os.O_WRONLY | os.O_CREAT | os.O_NOFOLLOW, 0o600)
