@@ -14,9 +14,9 @@ from duecast.mover.crew.stores import FollowerStore, LeadStore
 from duecast.mover.store.disk import locked, open_store
 from duecast.mover.store.interface import Copy
 from duecast.mover.store.lead_copy import LeadCopy
+from duecast.mover.store.shared import SharedCopy
 from duecast.mover.store.spool import MEMORY_BYTES, Spooled
 from duecast.mover.store.tree import FolderTree
-from duecast.mover.store.shared import SharedCopy
 from tests.mover.store.media import CHUNK_BYTES, fill
 from tests.mover.trees import awkward_tree, describe, flip_bit
 
