@@ -78,7 +78,7 @@ The slowest answers on 16 machines and in `blackout` waited for a quorum. No yes
 
 ## An independent review
 
-A reviewer who wrote none of it read every change since 9af6d3d to an existing test, stand-in, seeded trial or check, and to the promises.
+A reviewer who wrote none of it read every change from 9af6d3d to 2de89d7 in an existing test, stand-in, seeded trial or check, and in the promises.
 The audit's rules and the lab's faults did not change.
 
 | Change | Verdict |
@@ -93,9 +93,10 @@ The audit's rules and the lab's faults did not change.
 | 93dbffa: a follower's time to stop | **Looser,** 20 s for 10 s. Restored, and it passes. |
 | `abandoned` and `salvaged` lines | The first hid refetches for two versions, and is gone. Nothing reads the second, and it excuses nothing. The audit knows no crews. |
 | b686210: no chunk is finished in the last moment of a grant | **Keeps the rule, but need not save a byte.** The chunk is dropped before its hash, so it has no line, and the next mover fetches it whole. Only the kernel's counters bound that, at two chunks for each fault. |
-| 64c4131: a new lead trusts the last one's fingerprint | **Narrows a promise:** a mover that had restarted used to hash a replica before it vouched for it. A write still shows; rot waits for the background check. |
+| 64c4131: a new lead trusts the last one's fingerprint | **Narrows a promise:** a mover that had restarted used to hash a replica before it vouched for it. A write still shows; rot waits for the background check. docs/promises.md now says so. |
 
 Reading the code found two races in a shared store, each of which marks a chunk that is not safely there. A part that stayed open through a landing
 took the next chunk into a deleted file. And a sync that failed on the thread that places went unheard by the thread that marks. Both were
-reproduced on the store alone, and neither has been seen in a run. No fault was found in the patches, the troubles' numbers, reads during
+reproduced on the store alone, and neither has been seen in a run. 9953606 has the reviewer's fix and tests.
+No fault was found in the patches, the troubles' numbers, reads during
 an unsaid yes, the bucket's fence or packed trees. The shared limits equalled the old ones in 12,000 random comparisons.
