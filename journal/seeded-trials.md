@@ -77,3 +77,9 @@ checker holds a link's chunks to a declared failure, but does not watch probes, 
 Repeated on the final planner and movers, at 6a138c1: **0 of 10,000 seeds failed** (`python -m tests.seeded --seeds 10000`).
 
 The 10,000 seeds were run again at 67fc82e, with elbow room and the changes of the strict judges: none failed, in 614 s on 12 cores.
+
+At 9d1a892, with every trouble held to one event: **1 of 10,000 failed,** in 581 s on 16 cores. Seed 9829 was the checker's error. A replica's
+removal had been granted just before a yes, and carried out 16 ms after it, so the checker took that replica for the copy, landed in time. The
+real copy was 18 s late, since its only source rotted, and was warned of and shown as late. The checker now skips a replica whose removal was
+granted before the yes, and the seed passes. With the movers' landing times removed, that rule still fails a trial among the first 300, as it should. The change
+alters no story, so the other seeds were not run again.

@@ -86,7 +86,7 @@ Every run is listed. Only storm 21 and leaf 62 were run twice, each after fixes.
 | 45021b8 | storm 81, 82; leaf 62, 81 to 86; blackout 81 | |
 | 9d1a892 | storm 91; failover 91 | |
 
-The check's own errors have been mended by its author. [`stormy`](reserve.md) was run again at 9d1a892.
+The check's own errors have been mended by its author. The [seeded trials](seeded-trials.md) and [`stormy`](reserve.md) were run again at 9d1a892.
 
 **Left as it is.** A follower's trouble is lost if its lead dies before a leader has it. A repair may fill another link's reserve, which
 leaves the promises there no slack though no fault touched them; no run showed a miss from that.

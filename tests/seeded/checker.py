@@ -146,9 +146,19 @@ class Checker:
             late = landed_s > promise.due_s + LAG_S
             self.require(each.state == "complete_late" or not late, "a late copy is shown as late", about)
             # A mover that has been started again no longer knows when it landed the copy.
-            landed_s = self._landed_s(each.site, view, promise.given_s)
+            landed_s = self._landed_s(each.site, view, self._clear_s(each.site, promise))
             early = landed_s < promise.due_s - LAG_S and not self.outages.at(each.site, landed_s)
             self.require(each.state == "complete" or not early, "a copy in time is not shown as late", about)
+
+    def _clear_s(self, site: str, promise: Promised) -> float:
+        """The time of the yes; or just after a replica went whose removal had been granted before the yes."""
+        dataset, given_s = promise.view.dataset, promise.given_s
+        about = "replica_removed", site, dataset.folder
+        granted = [each.at_s - EPOCH_S for each in self._events if (each.kind, each.site, each.detail) == about]
+        for start_s, end_s in self._landed[site, dataset.id]:
+            if given_s <= end_s < math.inf and any(start_s <= at_s <= given_s for at_s in granted):
+                return math.nextafter(end_s, math.inf)
+        return given_s
 
     def _landed_s(self, site: str, view: RequestView, since_s: float) -> float:
         return next((start_s for start_s, end_s in self._landed[site, view.dataset.id] if end_s >= since_s), math.inf)
