@@ -33,13 +33,22 @@ for a minute. Its work needs about a third of one. The worst answer and the wors
 **It is better, and not cured.** The gain of 1 is clear. That of 2 alone is within the noise, though the handshakes' share fell from
 55% to 35% where both were profiled at a fifth. A leader with less CPU than its work needs breaks the first promise.
 
-With 1,000 real movers on 8 cores the worst answer was 65 and 120 s before, and 79 s with 1 alone; the worst plan 12 and 55 s, and
-then 8 s. One more run from before was stopped unfinished.
+**With 1,000 real movers on 8 cores it brought nothing that we can show.** There the leader waited for a core up to 89% of the time, and
+the users' own process was starved too.
+
+| | Worst answer | Worst plan | Also broken, by the audit |
+|---|---|---|---|
+| before | 65, 120 s | 12, 55 s | one link's schedule, in the second |
+| with 1 | 79 s | 8 s | |
+| with all three | 94, 111, 127 s | 29, 31 s | in the second, two links' counters over their rate, and two over their transfers |
+
+One more run from before was stopped unfinished, and so was the last. The kernel shapes those links, so counters over the rate were
+probably read late; we did not look into it.
 
 **Most starts there never got going:** three of six before these changes, and 11 of 12 with some or all of them. Movers gave up on their
 handshakes and called again faster than the leader could serve them, and it resigned again and again, since the standbys waited in
 the same queue. It may be that 1 makes this worse, as each site that arrives causes a replan, and those now get their turn. We have
-not shown it. `bench.scale` now starts the controllers first, as the production guide says.
+not shown it. `bench.scale` now starts the controllers first, as the production guide says, and three starts of three then got going.
 
 ## Wrong turns
 
