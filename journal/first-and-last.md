@@ -1,56 +1,50 @@
 # The first version against the last
 
-`2f4fa21` against `1a4f7e3`, in turn, three runs each with no warm-up, on a machine that ran nothing else (32 cores, AMD
-EPYC). Run `bench/versions.py` from the top of each checkout. All six runs finished, and every one is listed, in order.
+`2f4fa21` against `2de89d7`, in turn, three runs each with no warm-up, on a machine that ran nothing else (32 cores, AMD
+EPYC). Both compiled the planner's kernels beforehand. Run `bench/versions.py` from the top of each checkout. All six runs
+finished, and every one is listed, in order.
 
 | | First | Last | Medians |
 |---|---|---|---|
 | **Movers** | | | |
-| Unshaped link, 2 GB: MB for each CPU-second | 200, 244, 203 | 284, 226, 241 | 203 to 241, inside the first's range |
-| ... MB/s | 415, 490, 434 | 590, 457, 490 | 434 to 490; the ranges overlap |
-| 72 full links of 10 Mbit/s: verified Mbit/s on each | 9.34, 9.33, 9.34 | 9.34, 9.36, 9.35 | the same: full |
-| ... CPU for each chunk, ms | 11.7, 11.2, 11.4 | 10.0, 10.4, 10.4 | 11.4 to 10.4: 9% less |
-| ... from the ask until durable, p99, s | 0.42, 0.40, 0.40 | 0.43, 0.36, 0.37 | 0.40 to 0.37; the ranges overlap |
+| Unshaped link, 2 GB: MB for each CPU-second | 206, 211, 237 | 290, 293, 275 | 211 to 290: 37% more |
+| ... MB/s | 434, 432, 475 | 577, 585, 572 | 434 to 577: 33% more |
+| 72 full links of 10 Mbit/s: verified Mbit/s on each | 9.34, 9.34, 9.33 | 9.34, 9.33, 9.34 | the same: full |
+| ... CPU for each chunk, ms | 11.5, 11.5, 10.6 | 9.3, 9.1, 10.3 | 11.5 to 9.3: 19% less |
+| ... from the ask until durable, p99, s | 0.41, 0.41, 0.37 | 0.36, 0.36, 0.43 | 0.41 to 0.36; the ranges overlap |
 | **Real controllers:** 250 requests in 10 s, 1,000 active | | | |
-| Answer, median, ms | 10, 11, 10 | 11, 12, 11 | 10 to 11: **a little worse** |
-| ... p99, ms | 31, 36, 20 | 25, 25, 19 | 31 to 25, inside the first's range |
-| ... the worst, ms | 34, 72, 43 | 62, 80, 41 | 43 to 62: **worse**, inside the first's range |
-| The leader's share of a core, % | 22, 24, 22 | 18, 19, 19 | 22 to 19 |
-| ... its memory, MiB | 427, 381, 406 | 303, 300, 294 | 406 to 300: 26% less |
-| Worst answer when the leader is frozen, s | 3.8, 3.4, 3.8 | 2.8, 2.8, 3.0 | 3.8 to 2.8 |
-| ... or killed, s | 3.4, 2.9, 3.3 | 2.8, 2.6, 2.8 | 3.3 to 2.8 |
+| Answer, median, ms | 9, 9, 9 | 11, 9, 12 | 9 to 11: **worse** |
+| ... p99, ms | 31, 25, 30 | 36, 33, 25 | 30 to 33: **worse**; the ranges overlap |
+| ... the worst, ms | 40, 68, 38 | 53, 76, 44 | 40 to 53: **worse**, inside the first's range |
+| The leader's share of a core, % | 18, 18, 20 | 20, 17, 22 | 18 to 20, inside the first's range |
+| ... its memory, MiB | 417, 372, 348 | 301, 303, 301 | 372 to 301: 19% less |
+| Worst answer when the leader is frozen, s | 3.1, 4.1, 4.0 | 2.8, 3.0, 3.1 | 4.0 to 3.0; the ranges touch |
+| ... or killed, s | 3.1, 2.9, 3.5 | 2.7, 2.9, 3.4 | 3.1 to 2.9; the ranges overlap |
 | **Simulated:** the requests of the first two hours | | | |
 | `overload`: on-time PB, with no miss | 145.1 each time | 151.5 each time | 4% more |
-| ... CPU, s | 50, 51, 52 | 51, 54, 51 | 51 for both: no faster |
-| ... answer, p99, ms | 437, 516, 451 | 231, 333, 248 | 451 to 248: 45% less |
+| ... CPU, s | 50, 55, 48 | 52, 50, 55 | 50 to 52: no faster |
+| ... answer, p99, ms | 482, 417, 507 | 252, 290, 284 | 482 to 284: 41% less |
 | `rehearsal`: on-time PB, with no miss | 7.9 each time | 7.9 each time | the same |
-| ... CPU, s | 3, 3, 3 | 3, 3, 3 | the same, in whole seconds |
-| ... answer, p99, ms | 155, 136, 183 | 50, 50, 58 | 155 to 50: a third as long |
+| ... CPU, s | 3, 2, 2 | 3, 3, 3 | **slower**, in whole seconds |
+| ... answer, p99, ms | 187, 142, 138 | 51, 46, 51 | 142 to 51: about a third as long |
 | **The whole script,** whose work differs (see below) | | | |
-| Wall time, s | 121, 80, 81 | 93, 99, 99 | 81 to 99: **longer** |
-| CPU, s | 442, 380, 386 | 352, 371, 366 | 386 to 366 |
+| Wall time, s | 102, 80, 79 | 101, 98, 100 | 80 to 100: **longer** |
+| CPU, s | 410, 395, 363 | 350, 332, 370 | 395 to 350 |
 
-The last version answers the simulator's hard requests sooner, fails over sooner, needs less memory in the leader and
-spends 9% less CPU on a chunk over shaped links: in those rows the ranges are apart. On the unshaped link its medians are
-better, here and in the earlier comparison, but the runs vary by more than the gain, so it is not proven. Answers in a burst
-are no quicker, and simulating is no faster. Most of what changed between the two is not speed, and the first cannot run
-it: several movers, buckets, and stricter checks.
+The last version moves more for each CPU-second, on shaped links and unshaped, answers the simulator's hard requests sooner,
+and needs less memory in the leader: in those rows the ranges are apart. Answers in a burst are a few milliseconds slower, and
+simulating is no faster. Most of what changed between the two is not speed, and the first cannot run it: several movers,
+buckets, and stricter checks.
 
-Each version runs its own `bench.movers` and `bench.burst`, and the last one's burst has a storm of quotes before the
-failovers, so the whole script's times do not compare like with like. The 72 links, the controllers and the simulations
-run at the same time, at a load of 4 to 6. The slowest unshaped run of each version was the one in which the machine
-waited longest for its host's processors. Two of the first version's runs logged `socket.send() raised exception`.
+Each version runs its own `bench.movers` and `bench.burst`, and the last one's burst also has a storm of quotes and eight hard
+questions, so the whole script's times do not compare like with like. The 72 links, the controllers and the simulations
+run at the same time, at a load of 4 to 8. One of the last version's runs logged `socket.send() raised exception`.
 
 ## Earlier comparisons
 
-The one before this, against `4405087`, is in this file at `135276d`. It lost the first version's first run to our limit
-of 105 s, so most rows had only two figures for it; and the code changed afterwards. We repeated it once, with a limit of
-160 s. The first version's first run took 121 s this time. The likely cause is compiling the planner's kernels, which the
-last version does in `make install` and the first on first use; we did not time that apart.
-
-That comparison showed 34% more bytes for each CPU-second on the unshaped link (now 19%; the ranges overlapped both times),
-and 13% less CPU for each chunk (now 9%). It found `rehearsal` slower to simulate (4, 3, 4 s against 3, 2) and no gain after
-a killed leader; neither repeated. The worst answer in a burst was worse then too (30, 89, 64 ms against 33, 32).
+Those against `4405087` and `1a4f7e3` are in this file at `135276d` and `2de89d7`. They showed 34% and 19% more bytes for each
+CPU-second on the unshaped link, with ranges that overlapped, and 13% and 9% less CPU for each chunk. The worst answer in a
+burst was worse in all three comparisons. The first of them lost a run to our limit of 105 s.
 
 We first tried the whole first day of `steady` and `overload`. All six runs, of both versions, passed our limit of 300 s
 and left no figures. Two hours is too short to fill the backbone for long, so take volume from the three-day runs in the
