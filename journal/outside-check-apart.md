@@ -94,6 +94,9 @@ The audit's rules and the lab's faults did not change.
 | `abandoned` and `salvaged` lines | The first hid refetches for two versions, and is gone. Nothing reads the second, and it excuses nothing. The audit knows no crews. |
 | b686210: no chunk is finished in the last moment of a grant | **Keeps the rule, but need not save a byte.** The chunk is dropped before its hash, so it has no line, and the next mover fetches it whole. Only the kernel's counters bound that, at two chunks for each fault. |
 | 64c4131: a new lead trusts the last one's fingerprint | **Narrows a promise:** a mover that had restarted used to hash a replica before it vouched for it. A write still shows; rot waits for the background check. docs/promises.md now says so. |
+| bcd9beb, by a second reviewer like the next two: a cause's text; troubles in the seeded trials | Stricter. The text is still matched whole, and the estimate is checked too. No dice or limit changed. |
+| f129535: the test of a miss that only other repairs caused | **Looser.** In both its cases the nearest fault was also the latest, so it passed with the search for the nearest taken out. The old case is back beside them, and fails without that search. |
+| f37a158: a replica that is being removed is not the copy | **The checker was wrong in seed 9829, and the system right.** But the new rule also excused a replica that outlasted the completion, no planted bug tried it, and three other rules had the same error. [All are mended](seeded-trials.md#seed-9829-reviewed). |
 
 Reading the code found two races in a shared store, each of which marks a chunk that is not safely there. A part that stayed open through a landing
 took the next chunk into a deleted file. And a sync that failed on the thread that places went unheard by the thread that marks. Both were

@@ -83,3 +83,18 @@ removal had been granted just before a yes, and carried out 16 ms after it, so t
 real copy was 18 s late, since its only source rotted, and was warned of and shown as late. The checker now skips a replica whose removal was
 granted before the yes, and the seed passes. With the movers' landing times removed, that rule still fails a trial among the first 300, as it should. The change
 alters no story, so the other seeds were not run again.
+
+## Seed 9829, reviewed
+
+An independent reviewer reproduced it at 8475e58. The removal at b was granted at 26.602 s, when no request relied on the replica. The yes
+came at 27.086, and the replica went at 27.102. The controller rightly did not count it. The source rotted at 37.712, the warning came at
+37.861 with that cause, and the promise was for 43. Calling that copy complete would have broken promise 2. So the checker was wrong, but its mending fell short:
+
+- **It was made only where the error raised a false alarm.** The same replica still counted as landed, and as on time. So this seed's miss was
+  never held to the rules on faults and warnings, and a late copy shown as punctual would have passed. Now every rule skips it, and the miss is judged.
+- **It skipped the replica however long it stayed.** Now one that is still there at the completion counts as the copy, as it did before.
+- **No committed bug showed that the rule can fail.** "A landing is not dated" does, in seeds 28, 63 and 84 of the first 300. With only killed
+  or only frozen leaders it goes unnoticed in 300, so it runs under the usual mix.
+
+With that checker, on the final code (`src/` as at 2de89d7), run once: **0 of 10,000 seeds failed,** in 275 to 333 s on three machines of 8 cores
+(`python -m tests.seeded --first 0 --seeds 3334`, and so on). They held 107,270 accepted requests and 2,595 missed destinations, each explained by a fault.

@@ -149,6 +149,12 @@ BUGS = {
         ),
         "a late copy is shown as late",
     ),
+    "a landing is not dated": _inventory(
+        lambda inventory: replace(
+            inventory, holdings={dataset: replace(each, landed_s=None) for dataset, each in inventory.holdings.items()}
+        ),
+        "a copy in time is not shown as late",
+    ),
     "a copy counts as landed too soon": _inventory(
         lambda inventory: replace(
             inventory,

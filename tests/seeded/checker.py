@@ -51,7 +51,9 @@ class Checker:
         self._events: list[Event] = []
         self._known: dict[str, list[Outage]] = {}
         """For each request, the faults that the controller knew of when it said yes."""
-        self._completed: set[tuple[str, str]] = set()
+        self._completed: dict[tuple[str, str], float] = {}
+        self._granted_s: defaultdict[tuple[str, str], list[float]] = defaultdict(list)
+        """For each (site, folder), when its removal was granted."""
         self._warned: dict[tuple[str, str], str] = {}
         self._last_calls: set[tuple[str, str]] = set()
         self.untold: dict[str, str] = {}
@@ -132,7 +134,9 @@ class Checker:
             self._warned.pop(about, None)
         elif event.kind in ("complete", "complete_late"):
             self.require(about not in self._completed, "a destination completes once", about)
-            self._completed.add(about)
+            self._completed[about] = at_s
+        elif event.kind == "replica_removed":
+            self._granted_s[site, event.detail].append(at_s)
 
     # Promise 2: complete means complete. And nothing is lost, or sent twice.
 
@@ -141,27 +145,24 @@ class Checker:
         for each in [each for each in view.destinations if each.completed]:
             # What a site lost just before the yes, the controller may not have heard of.
             since_s = self.outages.deaf_since_s(each.site, promise.given_s) - LAG_S
-            landed_s, about = self._landed_s(each.site, view, since_s), (view.id, each.site)
+            landed_s, about = self._landed_s(each.site, promise, since_s), (view.id, each.site)
             self.require(landed_s < math.inf, "complete means landed", about)
             late = landed_s > promise.due_s + LAG_S
             self.require(each.state == "complete_late" or not late, "a late copy is shown as late", about)
             # A mover that has been started again no longer knows when it landed the copy.
-            landed_s = self._landed_s(each.site, view, self._clear_s(each.site, promise))
+            landed_s = self._landed_s(each.site, promise, promise.given_s)
             early = landed_s < promise.due_s - LAG_S and not self.outages.at(each.site, landed_s)
             self.require(each.state == "complete" or not early, "a copy in time is not shown as late", about)
 
-    def _clear_s(self, site: str, promise: Promised) -> float:
-        """The time of the yes; or just after a replica went whose removal had been granted before the yes."""
-        dataset, given_s = promise.view.dataset, promise.given_s
-        about = "replica_removed", site, dataset.folder
-        granted = [each.at_s - EPOCH_S for each in self._events if (each.kind, each.site, each.detail) == about]
-        for start_s, end_s in self._landed[site, dataset.id]:
-            if given_s <= end_s < math.inf and any(start_s <= at_s <= given_s for at_s in granted):
-                return math.nextafter(end_s, math.inf)
-        return given_s
-
-    def _landed_s(self, site: str, view: RequestView, since_s: float) -> float:
-        return next((start_s for start_s, end_s in self._landed[site, view.dataset.id] if end_s >= since_s), math.inf)
+    def _landed_s(self, site: str, promise: Promised, since_s: float) -> float:
+        """A replica whose removal was granted before the yes is not the copy, unless it outlasted the completion."""
+        view = promise.view
+        completed_s = self._completed.get((view.id, site), math.inf)
+        for start_s, end_s in self._landed[site, view.dataset.id]:
+            doomed = any(start_s <= at_s <= promise.given_s for at_s in self._granted_s[site, view.dataset.folder])
+            if end_s >= since_s and not (doomed and end_s <= completed_s):
+                return start_s
+        return math.inf
 
     def booted(self, site: str, stored: Mapping[str, Stored], saved: Orders | None) -> None:
         self._orders.pop(site, None)
@@ -188,7 +189,7 @@ class Checker:
                 lost &= ~elsewhere.get(dataset, Stored(stored.dataset)).held
             views = [each.view for each in self.promises.values() if not each.cancelled]
             wanted = {(view.id, to.site) for view in views if view.dataset.id == dataset for to in view.destinations}
-            self.require(not lost or wanted <= self._completed, "the last copy stays", (site, stored.dataset.name))
+            self.require(not lost or wanted <= set(self._completed), "the last copy stays", (site, stored.dataset.name))
 
     def _forget(self, site: str, dataset: str) -> None:
         del self._stored[site][dataset]
@@ -233,7 +234,7 @@ class Checker:
 
     def _falls_due(self, promise: Promised) -> None:
         for site in [each.site for each in promise.view.destinations if not promise.cancelled]:
-            landed = self._landed_s(site, promise.view, promise.given_s) < math.inf
+            landed = self._landed_s(site, promise, promise.given_s) < math.inf
             if landed or (promise.view.id, site) in self._completed:
                 self._world.counts["on time"] += 1
             else:

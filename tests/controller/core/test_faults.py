@@ -457,14 +457,15 @@ def test_after_it_has_heard_nobody_a_site_has_a_whole_silence_to_get_through_aga
         assert len(stage.told("site_down")) == down
 
 
-@pytest.mark.parametrize("healed", [False, True])
-def test_a_miss_names_a_fault_even_if_only_other_repairs_were_in_its_way(healed: bool) -> None:
+@pytest.mark.parametrize(("hit_another", "healed"), [(False, False), (True, False), (True, True)])
+def test_a_miss_names_a_fault_even_if_only_other_repairs_were_in_its_way(hit_another: bool, healed: bool) -> None:
     stage = Stage("a-b b-c c-d d-e")
     view = stage.promise("a", "b", 100, 120)
-    other = stage.promise("c", "b", 400, 120)
+    others = [stage.promise("c", "b", 400, 120)] if hit_another else []
     stage.declare("d-e", 0.5, failure=True)
     stage.declare("b-c", 0.6, failure=True)
-    stage.core.cancel(other.id, CALLER, stage.now_s)
+    for other in others:
+        stage.core.cancel(other.id, CALLER, stage.now_s)
     for link in ("d-e", "b-c") if healed else ():
         stage.declare(link, None, failure=True)
     stage.commit()
