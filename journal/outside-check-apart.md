@@ -76,6 +76,28 @@ The slowest answers on 16 machines and in `blackout` waited for a quorum. No yes
 29. **The leader compiled two kernels while it served,** by the dates of their cache files. One replan step took 1.9 s for that. Fixed; none was
     compiled in the next run.
 
+## On the final code
+
+At 2de89d7. Each was run once, four at a time on one machine with 4 to 8 cores each, and little else running. Seed 101 had never been used.
+On 16 machines the evidence confirmed every fault of the programme. [The table of promises](../checks/verdict.md) sums these runs.
+
+| Phase, seed | Accepted | Late destinations | Faults | Slowest answer | Load average | Rules broken |
+|---|---|---|---|---|---|---|
+| failover 101 | 149 of 251 | 0 of 475 | 15 | 2.0 s | 7 to 16 | none |
+| blackout 101 | 175 of 280 | 0 of 547 | 20 | 15.9 s | 6 to 12 | none |
+| unheard 101 | 140 of 229 | 0 of 435 | 18 | 1.7 s | 8 to 16 | none |
+| leaf 101 | 147 of 258 | 15 of 417 | 15 | 2.9 s | 5 to 14 | none |
+| storm 21 | 156 of 324 | 20 of 422 | 58 | 3.3 s | 5 to 14 | none |
+| storm 101 | 143 of 297 | 14 of 402 | 61 | 0.8 s | 6 to 12 | none |
+| crews 3 | 107 of 241 | 7 of 316 | 65 | 2.8 s | 5 to 14 | none |
+| crews 101 | 150 of 265 | 10 of 471 | 54 | 2.5 s | 6 to 12 | none |
+| leases 101 | 188 of 344 | 9 of 543 | 71 | 2.5 s | 5 to 16 | none |
+| drills 101, 48 statements | | | | | | none |
+| **16 machines,** 2 | 503 of 947 | 33 of 1,519 | 78 | 13.1 s | 1 to 2 | none |
+| **16 machines,** 101 | 473 of 849 | 33 of 1,448 | 71 | 18.6 s | 1 to 3 | none |
+
+Every late destination had a fault to excuse it. The answers of over 10 s waited for a quorum.
+
 ## An independent review
 
 A reviewer who wrote none of it read every change from 9af6d3d to 2de89d7 in an existing test, stand-in, seeded trial or check, and in the promises.
@@ -97,6 +119,7 @@ The audit's rules and the lab's faults did not change.
 | bcd9beb, by a second reviewer like the next two: a cause's text; troubles in the seeded trials | Stricter. The text is still matched whole, and the estimate is checked too. No dice or limit changed. |
 | f129535: the test of a miss that only other repairs caused | **Looser.** In both its cases the nearest fault was also the latest, so it passed with the search for the nearest taken out. The old case is back beside them, and fails without that search. |
 | f37a158: a replica that is being removed is not the copy | **The checker was wrong in seed 9829, and the system right.** But the new rule also excused a replica that outlasted the completion, no planted bug tried it, and three other rules had the same error. [All are mended](seeded-trials.md#seed-9829-reviewed). |
+| 939c0b4, by the examiner: the mending of that | Stricter. A doomed replica no longer passes for the copy in any rule, so a late or missing one shows. One that outlasts the completion counts again, and a planted bug tries the rule. The examiner had passed f37a158, and missed that hole. |
 
 Reading the code found two races in a shared store, each of which marks a chunk that is not safely there. A part that stayed open through a landing
 took the next chunk into a deleted file. And a sync that failed on the thread that places went unheard by the thread that marks. Both were
