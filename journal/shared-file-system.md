@@ -14,3 +14,57 @@ in 19 tries of 20, also after a wait and after closing the file. Nothing was los
 so a mover could take good chunks for damaged. With `fuse_disable_pagecache` both read the right bytes. We did not work around it in
 the mover, since the same stale page would mislead whoever reads the store from that machine. We also tried MooseFS: the check
 hung there, we did not find out why, and so we know nothing about it.
+
+## Faults
+
+`load a b 600 10 80 54`: 600 MB every 10 s, each way in turn, due in 80 s, on a link of 320 Mbit/s. Chunks were 16 MB and slots 100 s,
+so the lease was production's 4 s and a round a third of production's. A follower left and joined. One lead was killed, one frozen, and
+one lost its network. Two movers lost the store for 70 s each (`tc` dropped what it sent them). In the last two runs a lead and a follower
+also lost power. Every replica of a request that ended was hashed with SHA-256, from another machine. The refusals are mostly of deadlines
+that rounds of 25 s could not meet.
+
+| Run | Kept | Late | Wrong | Longest time without a chunk, when a mover lost the store |
+|---|---|---|---|---|
+| Ceph's own timeouts; 42 copies, the last 3 cut short | 17 | **4**, by up to 151 s | 0 | 73 to 92 s |
+| Ceph evicts after 5 s | 42 | **1**, by 124 s | 0 | 10 to 14 s |
+| The same, after the fix below | 43 | 0 | 0 | 12 to 16 s |
+
+A run before these counts for nothing. Its firewall rules were never applied, and after 38 copies on time a storage server, whose disk was
+its memory, ran out of that. The rest hung. The last run is one run, and was made before `client_oc_max_dirty` was set.
+
+- **A dead machine holds up the living.** It still has Ceph's permission to cache the seat's folder, so every rename there waits until Ceph
+  gives up on it, after 60 s. A mere follower stopped its whole site so. If followers did not watch the seat, they would hold up the marks
+  and the parts in the same way. The lease cannot be quicker than the file system, so the remedy is the file system's timeout.
+- **A new lead hashed a replica that had just landed.** The old lead, cut off from the controller, landed it 42 s before its promise. Its
+  successor would not vouch for it without reading it all, over a busy network, and then lost the store. In memory that had cost milliseconds;
+  for 100 TB it would be a day. The lead now saves the tree's fingerprint, and a successor makes the same quick look that the old lead
+  would have made. The price is that a bit which rotted meanwhile is found by the background hash, after the copy is reported complete.
+- **A rename that waited a minute gave a lease that had run out,** so the winner gave the seat up, and 5 s more were lost. It now beats at once.
+- **A store that hangs gives no error.** We saw this in the code, before the first fault: such a follower would go on answering, and keep
+  the chunk that it was writing for ever. It now leaves after 8 s, and a withdrawn chunk is dealt again even if its write never ends.
+
+Still so: a lead that loses its network but not the store is replaced after 18 s. The site is reported down for 8 to 10 s of that, with
+`will_miss` for copies that then arrive in time. A lead that lost the store had its site reported down for 1 s, in one case of three.
+A mover whose mount Ceph has evicted can end with a traceback, where one sentence would do.
+
+## What eight carry
+
+`carry`, with 256 MB chunks, six for each mover. The time runs from the request until the last chunk is durable. "One" is a site with a
+single mover, which writes in place, on the same file system at the same time.
+
+RESULTS
+
+**Receiving and writing took turns.** A crew's mover may write a chunk only once it is verified. While it did, on the thread that also took in
+pieces, its link waited, after 64 MiB. In memory that is a moment, but over a network the write takes as long as the chunk took to come, which would
+halve the rate. We did not run that version here. Now one chunk is written while the next arrives. Writing pieces as they come would avoid the
+wait altogether, but needs a hash for each piece: BLAKE3 is a tree, yet the sender would have to store its inner hashes, or read everything twice.
+
+**That was not enough.** A store that takes over 2.5 s for a chunk counted as behind, and work ahead waited for it. So any mover that had not
+asked for its next chunk in time sat out a whole one. The chunk that is being written no longer counts.
+
+**Our own remedy then evicted two healthy movers.** `ceph-fuse` holds up to 100 MB that is unwritten, which is over 4 s of this network, and
+must write it when another machine opens the same file. With 16 MB, none was evicted.
+
+**What bounds it now** is each machine's network, and the last chunk. A mover takes in a chunk every 11.4 s, as one alone does, but must then
+write its last one. So six chunks take the time of seven, and eight can reach 6.9 times one. That loss is one chunk's time for each copy, however large.
+Landing took another 17 s, for one mover 12 s. It begins by hashing chunks again, for a bounded time.
