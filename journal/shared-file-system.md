@@ -52,7 +52,16 @@ A mover whose mount Ceph has evicted can end with a traceback, where one sentenc
 `carry`, with 256 MB chunks, six for each mover. The time runs from the request until the last chunk is durable. "One" is a site with a
 single mover, which writes in place, on the same file system at the same time.
 
-RESULTS
+| | Eight, Mbit/s | One, Mbit/s | Times one (target 6) |
+|---|---|---|---|
+| **64 files** | 1,216, 1,241, 916 | 182, 183, 186 | **6.7, 6.8, 4.9** |
+| **One file** | 547, 533 | 184, 184, 186 | **3.0, 2.9: missed** |
+| Publishing, of either | 1,503, 1,492 | 189, 192 | 8.0, 7.8 |
+| Earlier: only the first fix below, Ceph's defaults, its disks in memory, slots of 40 s | 1,006, 970, 968 | | 5.2 to 5.5 |
+| Earlier: two movers evicted, as below | 633 | 185, 185 | 3.4 |
+
+The replicas of the first row were all hashed and right, as were those of the second but for eight's last run, which was stopped
+before its hash. The rows were not run alternately, and the earlier ones differ in more than the code.
 
 **Receiving and writing took turns.** A crew's mover may write a chunk only once it is verified. While it did, on the thread that also took in
 pieces, its link waited, after 64 MiB. In memory that is a moment, but over a network the write takes as long as the chunk took to come, which would
@@ -67,4 +76,18 @@ must write it when another machine opens the same file. With 16 MB, none was evi
 
 **What bounds it now** is each machine's network, and the last chunk. A mover takes in a chunk every 11.4 s, as one alone does, but must then
 write its last one. So six chunks take the time of seven, and eight can reach 6.9 times one. That loss is one chunk's time for each copy, however large.
-Landing took another 17 s, for one mover 12 s. It begins by hashing chunks again, for a bounded time.
+Landing took another 13 to 21 s, for one mover 12 s. It begins by hashing chunks again, for a bounded time.
+
+**Two machines that write one file are slow on CephFS,** which then lets neither cache, so each write waits for the disk. Plain writes of 64 KiB ran
+at 192 Mbit/s into a file of their own, at 79 into one that two machines shared, and at 112 to 132 there in blocks of 4 MiB. That bounds the
+single file. It is probably the third run of 64 files too, in which neighbouring chunks went to different movers at the same time. Larger writes
+would help a little. A part for each chunk would avoid it, but a large file must then be put together on landing, by one mover. Not built.
+
+## On one machine
+
+The poor figures of [`bench.crew`](several-movers.md#what-eight-carry) had two causes that separate machines do not share.
+
+- **One file: the lock on its inode.** Eight processes wrote 8,300 and 12,100 MB/s to files of their own in tmpfs, and 1,850 and 1,920 to one.
+- **Large chunks: partly the window.** A spool file takes 570 MB/s while it gets its memory, and 15,000 after that, and a run was eight chunks
+  for each mover. The benchmark now times a second copy too. Four movers carried 1,270 and 1,466 MB/s in the first, and 1,796 and 1,741 in the
+  second. That is still only 2.7 and 2.8 times one, on a busy machine where even the senders did a fifth less in each CPU-second. Eight were not timed again.
