@@ -17,7 +17,7 @@ Simulated, seed 1, in on-time destination-PB:
 |---|---|---|---|---|
 | The first planner, a few commits before it | 519 | 725, without making room | 357 | all 3,200, 2.8 ms at p99 |
 | At `6a138c1`, with no promise broken by the referee or the audit | 527.5 | 737.3 | 357.6 | all 3,200, 4.9 ms at p99 |
-| At `1a4f7e3`, with [elbow room](elbow-room.md) | 534.8 | 770.1 | 363.2 | all 3,200, 4.6 ms at p99 (67fc82e) |
+| At `2de89d7`, with [elbow room](elbow-room.md) | 534.8 | 770.1 | 363.2 | all 3,200, 5.6 ms at p99 |
 
 ## The planner
 

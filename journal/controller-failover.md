@@ -34,8 +34,22 @@ etcd; stand-ins for the movers. One run each, on 32 shared cores at a load avera
 - Reading 20,000 promises into a core takes about 2.6 s of CPU. The first repair took 1.1 s more, to sift every plan
   against holdings that had been deduced from that very plan; now it takes 0.1 s. That is less than the gain in the
   table: the machine was also quieter in the last run.
-- Standbys follow the ledger's bytes but build no core. By these figures the promise ends at about 40,000 active, and a
+- Standbys follow the ledger's bytes but build no core. So the promise ends at about 20,000 active, and a
   warm core is what would come next.
+
+### On the final code
+
+At `2de89d7`, on virtual machines of 8 cores (AMD EPYC) that ran nothing else. Every run is listed.
+
+| | Leader frozen, s | Leader killed, s | The burst before it, p99, ms |
+|---|---|---|---|
+| 40 sites, about 2,600 active | 3.3, 3.6, 3.4 | 3.1, 3.6, 3.4 | 29, 45, 33 |
+| 1,000 sites, 500 active | 4.5 | 4.5 | 116 |
+| 40 sites, 20,000 active, on four machines | 7.7, **10.7**, 5.9, **12.0** | 6.7, 9.3, 5.9, 9.9 | **2,073**, 620, 561, 750 |
+| ... `1a4f7e3` on the same four, just before or after | 6.2, 7.6, 6.2, 7.8 | 5.7, 7.0, 6.0, 7.7 | 400, 770, 381, **2,647** |
+
+**With 20,000 active, a failover seems to have grown slower:** in three pairs of four, and twice beyond 10 s. We have not found the cause.
+The machines' speed drifts, too: filling ran at 176 to 312 requests a second.
 
 ## With 1,000 sites the cost was TLS
 

@@ -89,16 +89,25 @@ It now fades as the backlog grows (834).
 
 ## The result
 
-At 1a4f7e3, with no promise broken by the audit or the outside referee. On-time PB, for seeds 1, 2 and 3:
+At 2de89d7, with no promise broken by the audit or the outside referee. On-time PB, for seeds 1, 2 and 3. The minutes are for one
+simulation, six at a time on virtual machines of 8 cores (AMD EPYC).
 
-| | Before (6a138c1, seed 1) | Now | With `elbow_room = 0` (b19e566, seed 1) | Target |
-|---|---|---|---|---|
-| `steady` | 527.5 | **534.8**, 551.7, 537.2 | 529.2 | 525 |
-| `overload` | 737.3 | **770.1**, 771.4, 767.5 | 752.1 | 760 |
-| ... with congestion prices | 833 | **837.0**; at b19e566 834.0, 827.1, 842.1 | | 820 |
-| `urgent` | 357.6 | **363.2**; at b19e566 also 373.2, 367.0 | 355.6 | 350 |
-| `thousand` | 924 | 926.3 at b19e566 | | |
-| Refusals on `steady` with a proof | 0.9% | **50.3%**, 12.0%, 43.5% | 1.2% | half |
+| | Before (6a138c1, seed 1) | Now | With `elbow_room = 0` (seed 1) | Target | Minutes |
+|---|---|---|---|---|---|
+| `steady` | 527.5 | **534.8**, 551.7, 537.2 | 527.2 | 525 | 5 |
+| `overload` | 737.3 | **770.1**, 771.4, 767.5 | 747.7 | 760 | 12 to 13 |
+| ... with congestion prices | 833 | **837.0**, 829.6, 840.2 | | 820 | 8 |
+| `urgent` | 357.6 | **363.2**, 373.2, 367.0 | 355.6 | 350 | 2 to 3 |
+| `thousand` | 924 | 926.3 | | | 16 |
+| `crowd` | | all 3,200 requests, 5.6 ms at p99 | | | 1 |
+| Refusals on `steady` with a proof | 0.9% | **50.3%**, 12.0%, 43.5% | 1.2% | half | |
+
+| Landed, % of the requests; seeds 1, 2 and 3 | All | Under 10 TB | Over 50 TB | Due within 3 h | Due after 12 h |
+|---|---|---|---|---|---|
+| `steady` | 89, 90, 87 | 90, 92, 88 | 71, 65, 73 | 68, 68, 66 | 100 each time |
+| `overload` | 30, 31, 30 | 54, 55, 53 | 10, 11, 10 | 11, 13, 14 | 44, 45, 44 |
+| ... with congestion prices | 15, 16, 15 | 20, 21, 21 | 9, 9, 9 | 6, 9, 8 | 20, 20, 20 |
+| `urgent` | 81, 81, 76 | | 74, 72, 69 | 73, 72, 67 | |
 
 **Both missed targets are met only with elbow room, and the proofs only just.** A small change earlier, at b19e566, the three
 seeds gave 58.6%, 8.6% and 62.5%. So seed 1 lies at about a half, and the figure does not carry over to seed 2. There the
@@ -108,12 +117,12 @@ think that hops inside it use up the elbow room, and have not shown it.
 **What it costs.**
 
 - Copies due within three hours: 68% land on `steady` where 73% did, and 10.5% on `overload` where 16% did.
-- Simulating `overload` takes 17 to 20 minutes on a busy machine, where it took 9.5 on a quieter one.
-- Faults cost no more that we could measure. 40% off each of the 20 busiest links: no miss and no warning (b19e566). `stormy` misses
+- Simulating `overload` takes 12 minutes, and 9 without elbow room. On a busy machine it took 17 to 20.
+- Faults cost no more that we could measure. 40% off each of the 20 busiest links: no miss and no warning (b19e566, 2de89d7). `stormy` misses
   131 of 61,736 destinations, against 108 to 145 without. Its false alarms were 2 in this run, and 16 and 26 in two before it.
 
 **The wait for a no** first grew: with 3,000 promises active its p99 went from 130 to 250 ms, a fifth of Amoeba's 1,340. Keeping each
 cut's sums for the length of an answer (2d160d3) gave 171 ms, and was removed with the next step. Offers now ask no cuts and get no
 elbow room, which made their search a third cheaper, their deadlines 9% later, and their destinations 8% fewer. What was left was
 the long search, which found nothing there. Its failures now count for more among many promises, and p99 is 83, 84 and 109 ms in
-three runs: 12 to 16 times faster than that one run of Amoeba.
+three runs: 12 to 16 times faster than that one run of Amoeba, but [only 8 to 12 side by side](peers.md#on-the-final-code).

@@ -36,6 +36,9 @@ the listing, and repeats the first hash for the rest. No dataset of this size ha
 | The receiver's | 225 MiB | 229 MiB | 228 MiB |
 | The last chunk | **"File too large"** | held | held |
 
+At 2de89d7, on a quiet virtual machine of 8 cores, 3 million files were published in 116 s, with the same manifest. The source took
+143 MiB and the receiver 189.
+
 **A bug: such a copy could never have landed on ext4.** Only 65,536 files are written in place, and the rest go into the
 pack, which was one file: here of 187 TB, where ext4 allows 16 TiB. The promise would have been made, and missed. The pack
 is now kept in files of 1 TiB. Nothing changes for a smaller one.

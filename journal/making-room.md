@@ -28,7 +28,7 @@ were urgent newcomers (52% of those due within 9 rounds) on a busy timetable (46
 | **... with prices that rise with the share overbooked, and rents that fall again** | **0.3%** | 1,000 |
 | ... the finished planner (3a5bed5), on fresh seeds 10000 to 10999 | **0.6%** | 1,000 |
 
-With the other bookings fixed, the last two rows miss none. At 67fc82e the fresh seeds gave 0.4%, with no elbow room, since the
+With the other bookings fixed, the last two rows miss none. At 67fc82e and 2de89d7 the fresh seeds gave 0.4%, with no elbow room, since the
 exact solve has none.
 
 **The wrong guess was that better link prices would do.** Every variant of "lift, and book again" throws away all that

@@ -21,6 +21,19 @@ missed it, the same comparison gave 61, 57 and 54% for the old version, and **81
 
 Neither mover took more than 142 MiB. For the largest datasets, see [huge-datasets.md](huge-datasets.md).
 
+## On the final code
+
+Duecast's share of rclone with BLAKE3, on machines that ran nothing else (AMD EPYC). Where a row has both versions, they ran in turn.
+
+| | `1a4f7e3` | `2de89d7` |
+|---|---|---|
+| 32 cores | 84, 86, 92% | **81, 90, 99%** |
+| A virtual machine of 8 cores | 78, 86, 80% | 81, 75, 71% |
+| Another | | **67**, 70, 76% |
+
+So one run of nine missed the target, and the share depends on the machine. Whether the final code costs a little more is not
+settled: its median is higher on one machine and lower on the other, and the ranges overlap.
+
 ## Where it went
 
 By `perf`, `memmove` was 10% of the sender and 16% of the receiver, more than the hash. asyncio's TLS copies through

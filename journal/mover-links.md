@@ -62,6 +62,7 @@ connection has sent, and charges that to the pacer of the other direction. With 
 | Shaped, against plain TCP: round trip under 1 ms | 99.6% | 99.9% |
 | ... 100 ms | 98.2% | 99.9% |
 
+At 2de89d7, on a virtual machine of 8 cores, both shaped rows were 99.9% again, in one run each.
 `checks.outside --phase failover --minutes 1` had found none of 338 link-slots over its rate.
 
 ## A stalled link gives its chunks away, but does not drop them

@@ -2,8 +2,8 @@
 
 `python -m bench.compare` plays everything below, prints all the tables and draws the figure. Outcomes are cached, so
 `--redo Duecast` measures Duecast again without the rest. Duecast's figures below are from 3a5bed5, when it was held to the same
-85% as the peers. It now lands 535, 770 and 363 PB on seed 1, with [elbow room](elbow-room.md) that the peers lack, and 529,
-752 and 356 without. That entry also has its latest waits.
+85% as the peers. It now lands 535, 770 and 363 PB on seed 1, with [elbow room](elbow-room.md) that the peers lack, and 527,
+748 and 356 without.
 
 **Duecast lands the most on all four reference scenarios and all three seeds: 5 to 11% more than the strongest peer, a
 strengthened DaRTree, and 22 to 24% more on `overload` with congestion prices.** It does not lead on everything: see
@@ -147,7 +147,7 @@ average ten slots, and sizes an eighth of what a link carries by then. Names are
 
 `python -m bench.speed`, on a quiet 32-core machine: the range of three runs, and one run of Amoeba and of HiGHS.
 
-| With about 3,000 active | First whole version, 2f4fa21 | d90ccfc | Now, ba90219 | Peer | Median against the target |
+| With about 3,000 active | First whole version, 2f4fa21 | d90ccfc | ba90219 | Peer | Median against the target |
 |---|---|---|---|---|---|
 | Answer at p99, ms: the end of `crowd`, all accepted | 5.9 to 9.1 | 3.5 to 7.1 | 3.7 to 5.1 | Amoeba 301 | 60 times faster (10) |
 | ... then 300 of `overload`'s, two thirds refused, with offers | 284 to 397 | 130 to 148 | 115 to 158 | Amoeba 1,304 | 10.3 times (10); the worst run 8.3 |
@@ -166,3 +166,21 @@ The exact solve is a floor. The real programme has a copy of the backbone for ea
 memory. This one merges them all into a single round, has 5 million columns, and still does not finish in a slot.
 Amoeba cannot hold 2,000 of `crowd`'s copies: it refuses from about 1,400 on, so its timetable is the smaller one.
 How many refusals an exact solve could have fitted (0.6%) is in [making room](making-room.md).
+
+### On the final code
+
+At 2de89d7, on a virtual machine of 8 cores (AMD EPYC) that ran nothing else. Every run is listed.
+
+| With about 3,000 active | Duecast | Peer, in the same runs | Times faster (target) |
+|---|---|---|---|
+| Answer at p99, ms, all accepted | 4.8, 9.6, 5.4; alone 4.9, 4.3 | Amoeba 197, 263, 223 | 41, 27, 41 (10) |
+| ... with refusals and offers | 107, 133, 101; alone 101, 91 | Amoeba 955, 1,074, 1,256 | **8.9, 8.1,** 12.5 (10): **missed** |
+| Replan, s, the slowest of four | 0.38; alone 0.42, 0.41 | HiGHS, stopped at 308 | over 700 (50) |
+
+| | `crowd` | `tenfold` | Growth (target) |
+|---|---|---|---|
+| Replan, s, the median of four | 0.38, 0.41, 0.40 | 3.04, 2.61, 2.33 | 8.0, 6.4, 5.8 (12) |
+| Memory, MiB | 246 to 247 | 621 | 2.5 (12) |
+| Answer at p99, ms | 7.0, 8.1, 6.4 | 5.6, 3.6, 4.4 | 0.8, 0.4, 0.7 (2) |
+
+The 12 to 16 times in [elbow-room.md](elbow-room.md) rested on one run of Amoeba, made at another time. Side by side it does not hold.

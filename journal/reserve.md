@@ -11,7 +11,7 @@ take 40% from a link for two hours while requests go on arriving.
 | **0.15, the default** | no miss, no warning | 271 destinations missed, 737 warned | 529 PB | 750 | 359 |
 | 0.45 | not run | no miss, no warning | 518 | 705 | 295 |
 
-Since then a third of the reserve can be [lent](elbow-room.md). Both tests were repeated at b19e566 with the same result, the second
+Since then a third of the reserve can be [lent](elbow-room.md). Both tests were repeated at b19e566 and 2de89d7 with the same result, the second
 with `--elbow-room 0`, which that setting now needs. The volumes are from 3a5bed5 and 39a9697. The run on all links with the default shows that the test can fail.
 
 **Why 0.15.** A site with four links loses a tenth of its capacity with 40% of one, and the smallest sites here have
@@ -43,7 +43,7 @@ known. Plans avoid sending *through* such a site unless there is no other way.
 
 At 6a138c1 it was 108 of 61,149, by the same seven faults, again with 3 false alarms.
 
-At 9d1a892 it is **131 of 61,736 (0.21%), with 2 false alarms,** and neither the audit nor the referee finds a promise broken. These totals
+At 9d1a892, and again at 2de89d7, it is **131 of 61,736 (0.21%), with 2 false alarms,** and neither the audit nor the referee finds a promise broken. These totals
 are the same as at c272ce2, before [the work on causes](true-causes.md).
 
 | Cause, as the audit has it | Missed | Least notice | Median notice |
