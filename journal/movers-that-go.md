@@ -55,7 +55,8 @@ a mover's clock may be ahead. Lone movers are unchanged.
 
 A chunk is now written to the parts with a hint before anything is synced, and without waiting for the last chunk's sync. The lead
 hashes what is hinted before it deals a chunk again, which saved 12 chunks in 15 runs. And a mover finishes no chunk in the last moment of its
-grant: without that, the short lease itself had 8 verified chunks fetched again in nine runs.
+grant: without that, the short lease itself had 8 verified chunks fetched again in nine runs. That need not have saved a byte: such a chunk is
+dropped before its hash and leaves no line in the record, and the next mover fetches it whole. Only the kernel's counters bound it.
 
 **What is left** is a freeze in the milliseconds between the hash and the write, when the bytes are in one process alone. With chunks of 1 GB that is
 far longer. Only writing every chunk to the shared store twice, first unverified, would close it. Comparing the hash later would satisfy the
