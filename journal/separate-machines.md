@@ -48,8 +48,33 @@ with its own source files, and the next 22 GB.
 
 ## `rehearsal` in real time
 
-The exact stand-in scale: 44 machines, 130 links of 10 Mbit/s, 100 MB for each TB, slots of five minutes, no faults, at
-cb329f5. One run; the last copy landed after 88 minutes. Most disks had 24 GB free, so every site got `--space 24GB`, and the
+The exact stand-in scale: 44 machines, 130 links of 10 Mbit/s, 100 MB for each TB, slots of five minutes, no faults. There were two runs.
+
+### With room on the disks
+
+At 9af6d3d, with no limit on space in the cluster file or the simulator. We sized each site by all that is sent to it or published there
+until its deadline, which gave 36 to 58 GB on 2 to 8 cores. A machine had only 32 GB of disk, so **the rest of each file system was in
+memory** (one btrfs over both). This run therefore says nothing about durability. The last copy landed after 97 minutes.
+
+| | Target | 44 machines | Simulator |
+|---|---|---|---|
+| missed destinations | none | **0 of 1,425**, and no false alarm | 0 of 1,425 |
+| the same answer | 95% | **100%, 125 of 125** | |
+| accepted | | 123 | 123 |
+| on time | | 7.93 PB | 7.93 PB |
+| carried by the links | | 10.74 PB | 10.78 PB |
+| answers: median, p99, most | | 44, 143, 145 ms | |
+
+All 17 checks of the audit held, over 287,433 transfers, and so did the outside referee's strict ones. Links slowed down with no fault 12 times
+instead of 40, to between 4.9 and 8.4 Mbit/s. We did not look for the cause; other tests shared the machines' tunnelled network.
+
+Both refusals were close: the first request needed 4.88 GB where 4.87 GB were left. So the same answers owe something to luck, though
+with room on the disks one different answer would probably not have caused ten more. The planner had also gained
+[elbow room](elbow-room.md) since the first run, so the disks are not the only difference.
+
+### With small disks
+
+The first run, at cb329f5; the last copy landed after 88 minutes. Most disks had 24 GB free, so every site got `--space 24GB`, and the
 simulator the same. Three sites were larger machines, and kept their source files in memory. Replicas were hashed as they
 landed, and removed when their request was over.
 
@@ -67,7 +92,7 @@ sites, and landed it 12 minutes early. The simulator finds no plan for it, but d
 minutes. That copy then took 40% of the disk at each destination, and ten requests that the simulator accepts were refused
 for lack of space, nine of them at `lax`. Given the 150 s, the simulator also refuses one request after another at `lax`, and
 more of them: 21 in all. So the limit on space turned one borderline answer into eleven. We had expected it to be harmless,
-since it cost the simulator only a few requests. The run that would meet the target probably needs larger disks; it was not made.
+since it cost the simulator only a few requests.
 
 **The audit and the outside referee both flagged one transfer of 256,918** as asked for before its sender held the chunk, by
 0.6 ms. The other checks held. The fault was in the evidence: the receiver's player had paused between reading its two
