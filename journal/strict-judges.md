@@ -90,6 +90,7 @@ other work kept it busy: the load average is given with each failure. A run that
 | `rehearsal` 1 | b7cdba5 | 66 | 12 of 654 | 0 | | clean |
 | `rehearsal` 1 | 1e73671 | 67 | 39 of 663 | 0 | | clean |
 | `rehearsal` 1 | 7f0a811; 96dbac2 for controllers started after the first 12 s | 69 | 0 of 690 | 0 | | clean (load 2 to 35) |
+| `rehearsal` 1 | 2de89d7 | 68 | 0 of 678 | 0 | | clean (load 5 to 14) |
 | `rehearsal` 2 | ff5a389 | 70 | 0 of 694 | 0 | | the dead receiver's schedule |
 | `rehearsal` 2 | 6adc174 | 69 | 0 of 682 | 3 | | the crash that was dated early (load up to 108) |
 | `rehearsal` 2 | b7cdba5 | 69 | 0 of 682 | 0 | | the chunk that was dated after its `fsync` (load 35) |
@@ -97,16 +98,18 @@ other work kept it busy: the load average is given with each failure. A run that
 | `rehearsal` 2 | 7f0a811 | 61 | 0 of 609 | 0 | | clean (load up to 75; slowest answer 8.7 s) |
 | `rehearsal` 3 | 01edc51 | 66 | 29 of 650 | 0 | | **the chunk from a dead mover** (load 13 to 21) |
 | `rehearsal` 3 | ef0b29f, by mistake before the fix | 67 | 67 of 657 | 4 | | clean, by luck (load 12 to 23, on 13 shared cores) |
+| `rehearsal` 3 | 2de89d7 | 66 | 16 of 658 | 0 | | clean (load 2 to 8) |
 | `tight` 1 | 7034bb3 | 97 of 292 | 48 of 355 | 65 | 67 | clean |
 | `tight` 1 | d02c01e | 95 | 55 of 348 | 15 | 74 | clean |
 | `tight` 1 | b7cdba5 | 100 | 54 of 360 | 18 | 54 | clean |
 | `tight` 1 | 1e73671 | 95 | 58 of 353 | 24 | 46 | clean |
 | `tight` 1 | 7f0a811 | 96 | 63 of 353 | 26 | 54 | clean (load 3 to 75) |
+| `tight` 1 | 2de89d7 | 97 | 55 of 352 | 16 | 53 | clean (load 2 to 14) |
 | `tight` 2 | ff5a389 | | | | | the replay died |
 | `tight` 2 | 6adc174 | 89 | 62 of 319 | 19 | 64 | clean |
 | `tight` 2 | after b7cdba5 | 92 | 69 of 332 | 20 | 67 | clean |
 
-Of `rehearsal`'s 51 late destinations, 49 were put down to one site that came back with an empty disk.
+Of the 51 late destinations of `rehearsal` with seed 1, 49 were put down to one site that came back with an empty disk.
 
 | Outside check | Every rule held | Rules broken |
 |---|---|---|

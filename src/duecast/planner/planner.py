@@ -49,11 +49,11 @@ class Planner:
         self.holdings: defaultdict[str, dict[int, Chunks]] = defaultdict(dict)
         """For each dataset, what each site has verified."""
         self.down: set[int] = set()
+        """Sites that no plan should rely on, if it has a choice."""
         self.planned_rates: dict[int, Rates] = {}
         """For the links that an operator has lowered on purpose: their rates, had nothing failed."""
         self.last_fault = ""
         """That has hit any promise."""
-        """Sites that no plan should rely on, if it has a choice."""
         self.space_bytes: Ints = np.full(len(self.backbone.names), UNLIMITED)
         """Free at each site, before what is booked to arrive."""
         self.spread_bytes: Ints = np.zeros_like(self.space_bytes)
