@@ -23,8 +23,7 @@ from bench.targets import describe_run
 from duecast.audit import audit_run
 from duecast.audit.run import RunFolder
 from duecast.cli.audit import print_report
-from duecast.controller.core import warm_up
-from duecast.lab import Lab
+from duecast.lab import guide
 from duecast.lab.replay import player
 from duecast.lab.scale import Miniature
 from duecast.model.dataset import Dataset
@@ -77,19 +76,6 @@ def crowd(seed: int) -> Scenario:
     return shrunk(scenario, links_by=20, sizes_by=500)
 
 
-def start(lab: Lab) -> None:
-    """The controllers first, as the production guide says. They and the users would have machines of their own."""
-    print(f"Links are not shaped: {lab.why_not_shaped}" if lab.why_not_shaped else "Links are shaped.")
-    for name in lab.names.members + lab.names.controllers:
-        lab.daemons.start(name)
-    lab.wait_ready()
-    for site in lab.names.sites:
-        lab.daemons.start(site)
-        os.setpriority(os.PRIO_PGRP, lab.daemons.pid(site), 10)
-    lab.wait_ready()
-    print("All daemons are up.")
-
-
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("name", choices=("thousand", "crowd"))
@@ -98,9 +84,9 @@ def main() -> None:
     given = parser.parse_args()
     miniature = Miniature({"thousand": thousand, "crowd": crowd}[given.name](given.seed), fleet.SPEEDUP)
     folder = player.prepare(miniature, run := RunFolder(given.run))
-    warm_up()  # compiled once, not by three controllers at once
-    with Lab(miniature.topology(), miniature.settings(), folder, shaped=True) as lab:
-        start(lab)
+    with guide.started(miniature.topology(), miniature.settings(), folder, shaped=True) as lab:
+        for site in lab.names.sites:  # the controllers, the ledger and the users would have machines of their own
+            os.setpriority(os.PRIO_PGRP, lab.daemons.pid(site), 10)
         player.replay(lab, miniature, run, report=print)
     print(describe_run(run, folder))
     print_report(audit_run(run.path))

@@ -176,6 +176,9 @@ controller took turns, with the same movers, and the old one does much as it did
 The last runs of seeds 1, 3 and 10 were at `0a0344d`. With seed 1, 100 MB took 1.07 and 15 MB 1.41. **On one machine with 8
 cores the race is bound by CPU, and packing gains nothing:** seeds 1 and 6 took 1.59 and 1.93, and before it 1.54 and 1.91.
 
+At `2de89d7`, on 44 machines with three controllers and an MTU of 1,500, seeds 1, 3, 6, 10, 13, 58 and 71 took 1.04, 1.08, 1.08, 1.08, 1.07,
+1.07 and 1.03.
+
 **The rivals again,** one run each, in the lab on those 8 cores, of which the swarms used 5 or 6 on average. Duecast's bytes
 are from there too. Only the first column of times is a race on the same machine.
 

@@ -46,6 +46,9 @@ links carried 96 chunks in a slot against the 95 that the plan assumes, at 1.045
 busiest ten seconds took 39% of its two cores at the median. Scaled to real time, the fullest site would hold about 31 GB
 with its own source files, and the next 22 GB.
 
+Repeated at 2de89d7, with 2 to 8 cores a site: 7.93 PB, the same 123 accepted, none missed, and both judges clean. The links carried 10.78 PB, as in the
+simulator, and answers took 0.28 s at p99. On one machine at a speed-up of 30 the answers and the volume were the same, with 0.13 s at p99.
+
 ## `rehearsal` in real time
 
 The exact stand-in scale: 44 machines, 130 links of 10 Mbit/s, 100 MB for each TB, slots of five minutes, no faults. There were two runs.

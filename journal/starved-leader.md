@@ -48,7 +48,8 @@ probably read late; we did not look into it.
 **Most starts there never got going:** three of six before these changes, and 11 of 12 with some or all of them. Movers gave up on their
 handshakes and called again faster than the leader could serve them, and it resigned again and again, since the standbys waited in
 the same queue. It may be that 1 makes this worse, as each site that arrives causes a replan, and those now get their turn. We have
-not shown it. `bench.scale` now starts the controllers first, as the production guide says, and three starts of three then got going.
+not shown it. With the controllers started first, as the production guide says, three starts of three got going. `bench.scale` did that for a
+while, but it is the easier test, so it starts everything at once again. On 32 quiet cores that took 26 s.
 
 ## Wrong turns
 

@@ -96,6 +96,7 @@ other work kept it busy: the load average is given with each failure. A run that
 | `rehearsal` 2 | b7cdba5 | 69 | 0 of 682 | 0 | | the chunk that was dated after its `fsync` (load 35) |
 | `rehearsal` 2 | 1e73671 | 66 | 0 of 641 | 0 | | **16 chunks dated 0.54 to 0.82 s after their sender's crash** (load up to 144) |
 | `rehearsal` 2 | 7f0a811 | 61 | 0 of 609 | 0 | | clean (load up to 75; slowest answer 8.7 s) |
+| `rehearsal` 2 | 2de89d7 | 70 | 0 of 695 | 0 | | clean (load 65, falling to 9) |
 | `rehearsal` 3 | 01edc51 | 66 | 29 of 650 | 0 | | **the chunk from a dead mover** (load 13 to 21) |
 | `rehearsal` 3 | ef0b29f, by mistake before the fix | 67 | 67 of 657 | 4 | | clean, by luck (load 12 to 23, on 13 shared cores) |
 | `rehearsal` 3 | 2de89d7 | 66 | 16 of 658 | 0 | | clean (load 2 to 8) |

@@ -4,7 +4,7 @@
 mover has a new plan within a tenth of a slot; the leader has half its CPU to spare. Stand-ins had suggested that only a
 failover was marginal. They were too kind: they all answer a heartbeat at once, and never take a detour.
 
-All runs here were on **one** machine of 32 cores, which other work kept at a load average of 35 to 130. Each row is one
+All runs here were on **one** machine of 32 cores, which, unless a row says quiet, other work kept at a load average of 35 to 130. Each row is one
 run. Read differences under about 30% as noise.
 
 ## 1,000 real movers
@@ -22,13 +22,15 @@ size that would load them as `thousand` does, on a tmpfs. So this tests the daem
 | `4c204b8` | 2 | 2.4 s, 3.8 s | 1.8 s | 33%, 43% | kept |
 | ... and reports in step | 3 | 14 s, **17 s** | 2.3 s | 26%, 42% | **broken**: 15 answers, 1 link's schedule |
 | `096113d` | 3 | 3.1 s, 4.6 s | 2.5 s | 23%, 31% | kept |
+| `2de89d7`, quiet; the controllers started first | 3 | 1.6 s, 3.3 s | 1.5 s | 24%, 33% | kept |
+| `2de89d7`, quiet | 1 | 0.26 s, 2.9 s | 1.6 s | 22%, 29% | kept |
 
 \* With the burst of 100 requests in 2 s, and not 20 s, and the movers at the controllers' priority.
 
-No destination was late in any run. The strict referee agreed with the audit in the five later ones.
+No destination was late in any run. The strict referee agreed with the audit in the second to the sixth, and was not run on the last two.
 
 - **p99 is met only by luck here.** A failover holds answers for 3 to 4 s, and at 2.4 requests a second that catches about
-  8 of 500. In the three last clean runs, 4, 9 and 17 took over a second. Over 15 minutes it would be about 0.3%.
+  8 of 500. In the last five clean runs, 4 to 17 took over a second. Over 15 minutes it would be about 0.3%.
 - A plan's lag runs from the start of a slot, or from the controller's learning of a fault. After the kill it runs from
   the takeover, which comes 2 to 2.5 s later. From the kill itself it is about 4 s, more than a tenth of a slot.
 - **The 17 s** began seconds after we had started six more clusters beside the run. Four of those stopped answering in
