@@ -89,7 +89,8 @@ def main() -> None:
             os.setpriority(os.PRIO_PGRP, lab.daemons.pid(site), 10)
         player.replay(lab, miniature, run, report=print)
     print(describe_run(run, folder))
-    print_report(audit_run(run.path))
+    print_report(report := audit_run(run.path))
+    raise SystemExit(1 if report.broken else 0)
 
 
 if __name__ == "__main__":

@@ -61,6 +61,12 @@ leader killed with about 2,600 active. All were accepted, and all 25,372 replica
 sources. The audit and the strict referee found nothing. Answers took 14 ms at the median and **6.7 s** at worst. 125 took
 over a second, since 47 arrive in every second of the failover. The leader used 62% of a core at the peak, and 327 MiB.
 
+**On the final code (57e85cd) the audit flags one link of 260, and that is not fixed.** In two runs, the second made to find the cause, all 25,372
+replicas landed in time, the worst answer took 5.9 and 5.6 s, and no link went over its rate. But `sin` to `nrt` sent more for its verified bytes than
+the audit allows, in the second run by under 0.05%. It looks like headers, and not chunks that crossed twice. Chunks here are at most 19 kB, and one line
+fits every link's counter to within 80 kB: 1.084 bytes for each verified one, and 0.043 for each that went the other way. The audit allows 1.06 and 0.05, and a
+fixed amount that the busiest links use up. We did not find which change added the last bytes, and left the audit's limit alone.
+
 ## Growth
 
 ![The leader's load against the number of sites](growth.png)
