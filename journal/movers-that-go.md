@@ -96,7 +96,8 @@ What we know of them:
   to send the signal. 24 and 27 were not looked into.
 - The false alarms of 9 and 15 were last calls that a slow ledger had brought forward, for copies that were behind and landed 2 s before their promise.
 
-On the final code (57e85cd), with eight cores for each run, fresh seeds 201 to 208 were run once each, and **all eight held every rule.** The seeds that
-failed above were not repeated, and the refetch is still possible.
+On the final code (57e85cd), with eight cores for each run, fresh seeds 201 to 208 were run once each, and **all eight held every rule.** The six seeds that
+had failed (1, 23, 24, 27, 30, and `leases` 42) were then run once each, side by side on five cores apiece, and held too. That does not show that they are
+fixed: a seed fixes the draws but not the timing, only 23's cause has had a fix, and the refetch is still possible.
 
 Slots of 5 minutes, where a fault is a third as large a part of a round, have not been run with faults.
