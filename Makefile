@@ -1,6 +1,6 @@
 PYTHON ?= python3
 BIN := .venv/bin
-COMPILE_KERNELS := $(BIN)/python -c 'from duecast.controller.core import warm_up; warm_up()'
+COMPILE_KERNELS := $(BIN)/python -c 'from duecast.controller.state_machine import warm_up; warm_up()'
 CORES := $(shell nproc)
 # A cluster test runs a dozen processes in real time, so each gets about eight cores.
 CLUSTER_JOBS := $(shell echo $$(( ($(CORES) + 7) / 8 )))

@@ -23,7 +23,7 @@ from msgspec.structs import replace
 
 from bench.movers import Bench, peak_mib
 from bench.race.course import LAB, draw
-from duecast.controller.core import Core, Output
+from duecast.controller.state_machine import Core, Output
 from duecast.model.chunks import MAX_CHUNKS, from_runs, runs
 from duecast.model.orders import Duty, Fetch, Holding, Inventory, Orders, Pull
 from duecast.model.scenario import ScenarioRequest

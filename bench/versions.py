@@ -24,8 +24,8 @@ def run(*arguments: object) -> str:
 
 def simulation(path: Path) -> None:
     """The requests of the first two hours."""
-    from duecast.controller.core import warm_up
     from duecast.model.scenario import parse_scenario
+    from duecast.simulator.simulation import warm_up  # type: ignore[attr-defined]  # as every version has it
     from duecast.simulator.summary import simulate
 
     whole = json.loads(path.read_text())
@@ -60,7 +60,7 @@ def unshaped(folder: Path) -> None:
 
 def main(folder: Path) -> None:
     run("bench/scenarios.py", folder, "rehearsal", "overload")
-    run("-c", "from duecast.controller.core import warm_up; warm_up()")
+    run("-c", "from duecast.simulator.simulation import warm_up; warm_up()")
     print(run(__file__, "unshaped"), end="")
     with ThreadPoolExecutor() as pool:
         simulations = [pool.submit(run, __file__, folder / f"{name}.json") for name in ("rehearsal", "overload")]

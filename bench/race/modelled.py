@@ -18,7 +18,7 @@ from functools import partial
 from msgspec.structs import replace
 
 from bench.race.course import SETTINGS, TOPOLOGY, Copy, draw
-from duecast.controller.core import Core
+from duecast.controller.state_machine import Core
 from duecast.model.api import Caller, Submission
 from duecast.model.chunks import Chunks
 from duecast.model.dataset import Dataset

@@ -11,7 +11,7 @@ import sys
 from msgspec.structs import replace
 
 from bench.race.course import LAB, Copy, draw
-from duecast.controller.core import Core
+from duecast.controller.state_machine import Core
 from duecast.model.api import Question
 from duecast.model.scenario import ScenarioRequest
 from duecast.model.units import TB

@@ -8,12 +8,12 @@ from typing import Any
 
 import pytest
 
-from duecast.controller import decider as decider_module
-from duecast.controller.core import Core
-from duecast.controller.decider import Decider
 from duecast.controller.errors import Busy
-from duecast.controller.metrics import Metrics
-from tests.controller.core.stage import Stage
+from duecast.controller.planning import decider as decider_module
+from duecast.controller.planning.decider import Decider
+from duecast.controller.state_machine import Core
+from duecast.controller.telemetry.metrics import Metrics
+from tests.controller.state_machine.stage import Stage
 
 
 class World:

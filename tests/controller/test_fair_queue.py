@@ -1,6 +1,6 @@
 from collections import Counter
 
-from duecast.controller.fair_queue import FairQueue
+from duecast.controller.planning.fair_queue import FairQueue
 
 
 def serve(queue: FairQueue[float], count: int) -> Counter[object]:

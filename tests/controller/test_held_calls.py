@@ -7,12 +7,12 @@ from types import SimpleNamespace
 from typing import Any
 
 from duecast.controller.api.operations import OPERATIONS, EventFilter, RequestFilter
-from duecast.controller.commits import Commits
-from duecast.controller.decider import Decider
-from duecast.controller.metrics import Metrics
+from duecast.controller.planning.decider import Decider
+from duecast.controller.replication.commits import Commits
+from duecast.controller.telemetry.metrics import Metrics
 from duecast.model.api import Submission
 from duecast.model.protocol import LINGER_S
-from tests.controller.core.stage import CALLER, Stage
+from tests.controller.state_machine.stage import CALLER, Stage
 
 
 @asynccontextmanager

@@ -3,7 +3,7 @@ import re
 import subprocess
 from pathlib import Path
 
-from duecast.controller.metrics import Metrics, Snapshot
+from duecast.controller.telemetry.metrics import Metrics, Snapshot
 from duecast.model.api import LinkView, SiteView, Status
 from duecast.model.orders import MoverState
 from duecast.model.units import as_datetime

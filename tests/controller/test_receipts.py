@@ -1,7 +1,7 @@
 import pytest
 
-from duecast.controller import receipts
-from duecast.controller.receipts import Receipts
+from duecast.controller.replication import receipts
+from duecast.controller.replication.receipts import Receipts
 from duecast.model.errors import Conflict
 
 

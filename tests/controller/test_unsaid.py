@@ -10,15 +10,15 @@ from typing import Any
 
 import pytest
 
-from duecast.controller.commits import Commits
-from duecast.controller.metrics import Metrics
+from duecast.controller.replication.commits import Commits
+from duecast.controller.telemetry.metrics import Metrics
 from duecast.model.api import Submission
 from duecast.model.errors import Unavailable
 from duecast.model.orders import Orders
 from duecast.model.settings import Settings
 from tests.cluster.fixtures import SQUARE, Labs, publish_noise
-from tests.controller.core.stage import CALLER, Stage
 from tests.controller.records import bugs, record_of
+from tests.controller.state_machine.stage import CALLER, Stage
 
 
 async def test_orders_go_between_the_commits_and_each_commit_serves_two_answers() -> None:

@@ -6,7 +6,7 @@ from typing import Any, NamedTuple
 
 from msgspec.structs import replace
 
-from duecast.controller.core import Core, Output
+from duecast.controller.state_machine import Core, Output
 from duecast.model.orders import Inventory, Orders
 from duecast.mover.core.instructions import LastCall
 from duecast.mover.core.state import MoverCore

@@ -6,7 +6,7 @@ from collections.abc import Mapping
 from dataclasses import dataclass
 from functools import partial
 
-from duecast.controller.core import Core
+from duecast.controller.state_machine import Core
 from duecast.model.api import RequestView
 from duecast.model.errors import NotFound
 from duecast.model.events import Event

@@ -7,8 +7,8 @@ from typing import Literal, NamedTuple, TypeAlias
 from msgspec.structs import replace
 
 from duecast.controller import timing
-from duecast.controller.commits import GATHER_S
-from duecast.controller.core import Core, Output
+from duecast.controller.replication.commits import GATHER_S
+from duecast.controller.state_machine import Core, Output
 from duecast.model.orders import Inventory, Orders
 from tests.seeded.checker import Checker
 from tests.seeded.world import CONTROL, Action, End, Process, World

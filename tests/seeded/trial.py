@@ -10,7 +10,7 @@ from multiprocessing import get_context
 from random import Random
 from typing import NamedTuple
 
-from duecast.controller.core import warm_up
+from duecast.controller.state_machine import warm_up
 from duecast.model.api import RequestView
 from duecast.model.settings import Settings
 from duecast.model.topology import Link, Site, Topology

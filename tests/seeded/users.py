@@ -4,7 +4,7 @@ from collections.abc import Callable
 from functools import partial
 from typing import Any, NamedTuple
 
-from duecast.controller.core import Core
+from duecast.controller.state_machine import Core
 from duecast.model.api import Caller, CapacityAnswer, CapacityChange, Offer, RequestView, Submission
 from duecast.model.dataset import Dataset, chunk_bytes_for
 from duecast.model.errors import DuecastError, Unavailable

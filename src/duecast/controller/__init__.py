@@ -1,1 +1,1 @@
-"""A controller: pure decisions in `core`, and around them the API, the ledger and the movers."""
+"""A controller: pure decisions in `state_machine`, and around them the API, the ledger and the movers."""

@@ -12,10 +12,10 @@ from duecast.controller.clock import ClockAhead, ClusterClock
 from duecast.controller.credentials import Credentials
 from duecast.controller.errors import Failed
 from duecast.controller.leadership import Leadership
-from duecast.controller.lobby import Lobby
-from duecast.controller.metrics import Metrics
+from duecast.controller.movers.lobby import Lobby
 from duecast.controller.peers import Peers
 from duecast.controller.standing import CutOff, Standing
+from duecast.controller.telemetry.metrics import Metrics
 from duecast.ledger import Deposed, Ledger
 from duecast.model.errors import Invalid
 

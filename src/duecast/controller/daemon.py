@@ -12,9 +12,9 @@ from duecast.config import Cluster, split_address
 from duecast.controller import collector
 from duecast.controller.api.app import build_app
 from duecast.controller.controller import Controller
-from duecast.controller.core import warm_up
 from duecast.controller.credentials import Credentials
 from duecast.controller.peers import Peers, open_session
+from duecast.controller.state_machine import warm_up
 from duecast.controller.timing import check_timing
 from duecast.controller.webhooks import read_secret
 from duecast.ledger import Ledger

@@ -8,16 +8,16 @@ from contextlib import suppress
 from duecast.config import Cluster
 from duecast.controller import collector, timing
 from duecast.controller.clock import TOLERANCE_S, ClusterClock
-from duecast.controller.commits import Commits
-from duecast.controller.core import Core
-from duecast.controller.decider import Decider
 from duecast.controller.jobs import Jobs
-from duecast.controller.lobby import Lobby
-from duecast.controller.metrics import Metrics
-from duecast.controller.movers import Movers
+from duecast.controller.movers.lobby import Lobby
+from duecast.controller.movers.sessions import Movers
 from duecast.controller.peers import Peers
-from duecast.controller.receipts import Receipts
+from duecast.controller.planning.decider import Decider
+from duecast.controller.replication.commits import Commits
+from duecast.controller.replication.receipts import Receipts
 from duecast.controller.standing import Standing
+from duecast.controller.state_machine import Core
+from duecast.controller.telemetry.metrics import Metrics
 from duecast.controller.webhooks import Webhook
 from duecast.ledger import Deposed, Term
 from duecast.model.errors import DuecastError

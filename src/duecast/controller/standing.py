@@ -14,7 +14,7 @@ import msgspec
 
 from duecast.config import Cluster
 from duecast.controller.clock import ClusterClock
-from duecast.controller.movers import Movers
+from duecast.controller.movers.sessions import Movers
 from duecast.controller.peers import Peers
 
 PATH = "/v1/standing"

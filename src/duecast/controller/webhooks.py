@@ -14,9 +14,9 @@ from contextlib import suppress
 import aiohttp
 
 from duecast.config import Cluster, WebhookEntry
-from duecast.controller import cloud_events
-from duecast.controller.commits import Commits
-from duecast.controller.decider import Decider
+from duecast.controller.planning.decider import Decider
+from duecast.controller.replication.commits import Commits
+from duecast.controller.telemetry import cloud_events
 from duecast.model.errors import Invalid, Unavailable
 from duecast.model.events import Event
 

@@ -19,7 +19,7 @@ from duecast.model.units import format_rate
 console = Console(stderr=True, highlight=False, markup=False, soft_wrap=True)
 
 _SAMPLE_BYTES = 30_000_000
-_COMPILE = "from duecast.controller.core import warm_up; warm_up()"
+_COMPILE = "from duecast.controller.state_machine import warm_up; warm_up()"
 
 
 @contextmanager

@@ -11,7 +11,7 @@ from dataclasses import dataclass, field
 from functools import partial
 from itertools import count
 
-from duecast.controller.core import Core, warm_up
+from duecast.controller.state_machine import Core, warm_up
 from duecast.model.api import Caller, CapacityChange, Submission
 from duecast.model.dataset import Dataset, chunk_bytes_for
 from duecast.model.errors import Conflict, Invalid, NotFound

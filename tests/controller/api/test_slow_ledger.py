@@ -9,12 +9,12 @@ import msgspec
 
 from duecast.controller.api.app import _Api
 from duecast.controller.api.operations import OPERATIONS
-from duecast.controller.commits import Commits
-from duecast.controller.decider import Decider
-from duecast.controller.metrics import Metrics
+from duecast.controller.planning.decider import Decider
+from duecast.controller.replication.commits import Commits
+from duecast.controller.telemetry.metrics import Metrics
 from duecast.model.api import RequestView
 from duecast.model.protocol import CLOCK_HEADER
-from tests.controller.core.stage import Stage
+from tests.controller.state_machine.stage import Stage
 
 
 async def test_a_read_that_is_held_up_past_the_last_call_shows_the_miss() -> None:

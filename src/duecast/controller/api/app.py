@@ -23,7 +23,7 @@ from duecast.controller.console import add_console
 from duecast.controller.controller import Controller
 from duecast.controller.credentials import require
 from duecast.controller.errors import Busy
-from duecast.controller.metrics import Snapshot
+from duecast.controller.telemetry.metrics import Snapshot
 from duecast.model import protocol
 from duecast.model.errors import Denied, DuecastError, Invalid, Unavailable
 from duecast.net import patches, tls

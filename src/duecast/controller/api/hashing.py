@@ -8,9 +8,9 @@ from typing import TypeVar
 import msgspec
 
 from duecast.controller.api.calls import Call
-from duecast.controller.core import Core
 from duecast.controller.errors import MoverFailed
 from duecast.controller.leadership import Leadership
+from duecast.controller.state_machine import Core
 from duecast.model.api import DatasetView, Publication
 from duecast.model.dataset import Dataset
 from duecast.model.errors import Invalid, NotFound, Unavailable

@@ -15,8 +15,8 @@ from msgspec import UNSET, Meta, Struct, UnsetType
 from duecast.controller import timing
 from duecast.controller.api import hashing
 from duecast.controller.api.calls import Call, Operation
-from duecast.controller.core import Core
 from duecast.controller.leadership import Leadership
+from duecast.controller.state_machine import Core
 from duecast.model import api
 from duecast.model.errors import Denied, Unavailable
 from duecast.model.protocol import LINGER_S, EventPage, Verification

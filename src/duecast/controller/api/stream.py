@@ -6,11 +6,11 @@ from contextlib import suppress
 import msgspec
 from aiohttp import web
 
-from duecast.controller import cloud_events
 from duecast.controller.api import proxy
 from duecast.controller.api.operations import EventFilter, events_after
 from duecast.controller.api.problems import parse_query
 from duecast.controller.controller import Controller
+from duecast.controller.telemetry import cloud_events
 from duecast.model.errors import Denied, Unavailable
 from duecast.model.protocol import LINGER_S, EventPage
 

@@ -1,0 +1,1 @@
+"""The controller's end of its sessions with the movers."""

@@ -1,0 +1,1 @@
+"""Runs calls and searches on behalf of the state machine, each within its deadline."""

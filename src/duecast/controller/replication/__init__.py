@@ -1,0 +1,1 @@
+"""Keeps the state machine and the ledger in step."""

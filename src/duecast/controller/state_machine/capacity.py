@@ -1,0 +1,183 @@
+"""Each link's declared rate over time: the lowest of what was planned, what has failed, and what movers measured."""
+
+import math
+from collections.abc import Iterator, Mapping
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from duecast.controller.state_machine.records import Outbox, saved_in
+from duecast.model.orders import Rates, rate_at
+from duecast.model.units import format_rate
+from duecast.planner.planner import Planner
+
+DAY_S = 86400
+SURE_LOSS = 0.85
+"""A measurement below this share of the declared rate lowers it. The default reserve absorbs anything less."""
+SURE_GAIN = 1.1
+
+
+class Declaration(Struct, frozen=True):
+    start_s: float
+    end_s: float | None
+    rate_bps: int | None
+    """None lifts earlier declarations for this time."""
+    daily: bool = False
+
+    def spans(self, start_s: float, end_s: float) -> Iterator[tuple[float, float]]:
+        """The times within these in which it applies."""
+        first_s, last_s = self.start_s, math.inf if self.end_s is None else self.end_s
+        days = (
+            range(max(0, int((start_s - last_s) // DAY_S)), int((end_s - first_s) // DAY_S) + 1) if self.daily else [0]
+        )
+        spans = ((first_s + day * DAY_S, last_s + day * DAY_S) for day in days)
+        return (span for span in spans if span[1] > start_s and span[0] <= end_s)
+
+
+class LinkRecord(Struct, frozen=True):
+    """For one direction. Within each list, a later declaration overrides the earlier ones."""
+
+    planned: tuple[Declaration, ...] = ()
+    failed: tuple[Declaration, ...] = ()
+    measured_bps: int | None = None
+
+    def with_declaration(self, new: Declaration, nominal_bps: int, now_s: float, *, failure: bool) -> "LinkRecord":
+        def added(earlier: tuple[Declaration, ...], one: Declaration) -> tuple[Declaration, ...]:
+            if one.start_s <= now_s and one.end_s is None:
+                return () if one.rate_bps is None else (one,)
+            return (*(old for old in earlier if old != one and any(old.spans(now_s, now_s + 10**9))), one)
+
+        if failure:
+            return LinkRecord(self.planned, added(self.failed, new), self.measured_bps if new.start_s > now_s else None)
+        rate_bps = nominal_bps if new.rate_bps is None else new.rate_bps
+        # Only a lasting raise says that it has been mended. Maintenance that begins during a failure does not.
+        if new.start_s <= now_s and new.end_s is None and rate_bps > self.rate_bps(nominal_bps, now_s):
+            return LinkRecord(added(self.planned, new), added(self.failed, replace(new, rate_bps=None)))
+        return replace(self, planned=added(self.planned, new))
+
+    def rate_bps(self, nominal_bps: int, now_s: float) -> int:
+        return self.rates(nominal_bps, now_s, now_s)[0][1]
+
+    def rates(self, nominal_bps: int, now_s: float, until_s: float) -> Rates:
+        layers = [
+            [(*span, one.rate_bps) for one in layer for span in one.spans(now_s, until_s)]
+            for layer in (self.planned, self.failed)
+        ]
+        edges = {edge_s for layer in layers for span in layer for edge_s in span[:2] if now_s < edge_s < math.inf}
+        steps: list[tuple[float, int]] = []
+        for time_s in [now_s, *sorted(edges)]:
+            latest = (next((bps for start, end, bps in layer[::-1] if start <= time_s < end), None) for layer in layers)
+            rate_bps = min((bps for bps in latest if bps is not None), default=nominal_bps)
+            rate_bps = rate_bps if self.measured_bps is None else min(rate_bps, self.measured_bps)
+            if not steps or rate_bps != steps[-1][1]:
+                steps.append((time_s if steps else 0.0, rate_bps))
+        return tuple(steps)
+
+
+UNTOUCHED = LinkRecord()
+
+
+class Capacity:
+    def __init__(self, planner: Planner, outbox: Outbox, saved: Mapping[str, bytes], now_s: float) -> None:
+        self._planner, self._backbone, self._outbox = planner, planner.backbone, outbox
+        numbers = {" ".join(ends): link for ends, link in self._backbone.link.items()}
+        self._records = {
+            numbers[name]: record for name, record in saved_in(saved, "link", LinkRecord) if name in numbers
+        }
+        self.rates: list[Rates] = list(planner.timetable.rates)
+        """As movers are told them."""
+        self._closed: set[int] = set()
+        self._back_s: dict[int, float] = {}
+        self.refresh(now_s)
+
+    @property
+    def touched(self) -> list[int]:
+        """The links of which anything has been declared or measured."""
+        return list(self._records)
+
+    def record(self, link: int) -> LinkRecord:
+        return self._records.get(link, UNTOUCHED)
+
+    def keep(self, link: int, record: LinkRecord, now_s: float) -> None:
+        self._records[link] = record
+        self._outbox.save("link", " ".join(self._backbone.ends[link]), None if record == UNTOUCHED else record)
+        self.try_out(link, record, now_s)
+
+    def try_out(self, link: int, record: LinkRecord, now_s: float) -> None:
+        """Put a record in force without keeping it. The next `refresh` or `try_out` of the link replaces it."""
+        settings, backbone = self._planner.settings, self._backbone
+        until_s = now_s + (settings.horizon_slots + 2) * settings.slot_s
+        self.rates[link] = rates = record.rates(backbone.nominal_bps[link], now_s, until_s)
+        self._planner.planned_rates.pop(link, None)
+        if record.planned:
+            planned = LinkRecord(record.planned)
+            as_planned = rates if planned == record else planned.rates(backbone.nominal_bps[link], now_s, until_s)
+            self._planner.planned_rates[link] = as_planned
+        if not self._planner.down.isdisjoint((backbone.tails[link], backbone.heads[link])):
+            # A site that is down may be back in a slot. Until that is too late, its promises keep their bookings.
+            back_s = (self._planner.now_round + settings.rounds + 1) * settings.round_s
+            rates = ((0.0, 0), (back_s, rate_at(rates, back_s)), *(step for step in rates if step[0] > back_s))
+        if rates != self._planner.timetable.rates[link]:
+            self._planner.timetable.set_rates(link, rates)
+
+    def refresh(self, now_s: float) -> None:
+        """Follow the passing of time, and the sites that are down."""
+        closed = {link for site in self._planner.down for link in self._backbone.links_at(site)}
+        for link in closed | self._closed | self._records.keys():
+            self.try_out(link, self.record(link), now_s)
+        self._closed = closed
+
+    def probe_bps(self, link: int, now_s: float) -> int:
+        """The rate that the link would have, but for a measurement."""
+        if link not in self._records:
+            return self._backbone.nominal_bps[link]
+        return replace(self._records[link], measured_bps=None).rate_bps(self._backbone.nominal_bps[link], now_s)
+
+    def is_impaired(self, link: int) -> bool:
+        """By a fault: it has failed, has been measured lower, or has an end that is down."""
+        backbone, record = self._backbone, self.record(link)
+        now_s = self._planner.now_round * self._planner.settings.round_s
+        failed = (one.rate_bps for one in record.failed if any(one.spans(now_s, now_s + 10**9)))
+        return (
+            record.measured_bps is not None
+            or any(rate_bps is not None and rate_bps < backbone.nominal_bps[link] for rate_bps in failed)
+            or not self._planner.down.isdisjoint((backbone.tails[link], backbone.heads[link]))
+        )
+
+    def measure_at(self, site: int, measured_bps: Mapping[str, int] | None, now_s: float) -> list[int]:
+        """Take in a mover's measurements, and return the links whose rate changed.
+
+        None is for a site that is back: its links seemed dead while it was, which says nothing about them now.
+        For a moment neither end knows that. They report the silence, and then the least rate that pays for a probe.
+        """
+        backbone = self._backbone
+        if measured_bps is None:
+            self._back_s[site] = now_s
+            return [link for link in backbone.links_at(site) if self._measure(link, None, now_s)]
+        links = {backbone.link.get((neighbour, backbone.names[site])): bps for neighbour, bps in measured_bps.items()}
+        news = {link: bps for link, bps in links.items() if link is not None and self._is_news(link, now_s)}
+        return [link for link, bps in news.items() if self._measure(link, bps, now_s)]
+
+    def _is_news(self, link: int, now_s: float) -> bool:
+        """A true loss is reported again and again, so none is missed."""
+        sender, receiver = self._backbone.tails[link], self._backbone.heads[link]
+        back_s = max(self._back_s.get(site, -math.inf) for site in (sender, receiver))
+        return sender not in self._planner.down and now_s - back_s >= self._planner.settings.silence_s
+
+    def _measure(self, link: int, measured_bps: int | None, now_s: float) -> bool:
+        rate_bps, full_bps = rate_at(self.rates[link], now_s), self.probe_bps(link, now_s)
+        if measured_bps is None or measured_bps >= SURE_LOSS * full_bps:
+            measured_bps = None
+        elif SURE_LOSS * rate_bps <= measured_bps <= SURE_GAIN * rate_bps:
+            return False
+        if measured_bps == self.record(link).measured_bps:
+            return False
+        self.keep(link, replace(self.record(link), measured_bps=measured_bps), now_s)
+        new_bps = rate_at(self.rates[link], now_s)
+        detail = (
+            f"link {self._backbone.describe(link)} {'fell' if new_bps < rate_bps else 'rose'} to {format_rate(new_bps)}"
+        )
+        self._outbox.tell(
+            now_s, "capacity_measured", f"{detail}, as its movers measure it", link=self._backbone.ends[link]
+        )
+        return True

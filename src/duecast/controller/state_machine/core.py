@@ -1,0 +1,295 @@
+"""The commands and queries of the state machine. A command that raises has changed nothing."""
+
+from collections.abc import Mapping
+from itertools import islice
+from typing import NamedTuple
+
+import msgspec
+
+from duecast.controller.state_machine.answers import REPAIRING, Answers, Ask, over_quota
+from duecast.controller.state_machine.capacity import Capacity
+from duecast.controller.state_machine.catalogue import Catalogue
+from duecast.controller.state_machine.declaring import Declaring, links_of
+from duecast.controller.state_machine.doubt import Doubt
+from duecast.controller.state_machine.links import Links
+from duecast.controller.state_machine.order_book import OrderBook
+from duecast.controller.state_machine.records import Outbox, RequestRecord, check_compatible
+from duecast.controller.state_machine.replanning import Replanner
+from duecast.controller.state_machine.requests import Requests, age_rank
+from duecast.controller.state_machine.sites import Sites
+from duecast.controller.state_machine.terms import check_source, deadline_in, destinations_in
+from duecast.controller.state_machine.unsaid import Unsaid
+from duecast.controller.state_machine.views import request_view, timetable_view
+from duecast.model import api
+from duecast.model.dataset import Dataset, chunk_bytes_for
+from duecast.model.errors import Conflict, NotFound, Unavailable
+from duecast.model.events import Event
+from duecast.model.orders import Inventory, Orders
+from duecast.model.settings import Settings
+from duecast.model.topology import Topology
+from duecast.model.units import as_datetime, format_time
+from duecast.planner.planner import Planner
+
+LONG_REPAIR_S = 4.0
+"""A newcomer cannot wait for a repair that has taken this long. It gets the rounds that the repair cannot use."""
+QUOTE = "quote"
+"""Stands for the id of a dataset that is only a size."""
+
+
+class Output(NamedTuple):
+    changes: dict[str, bytes | None]
+    """Save these first, all or none. None deletes a key."""
+    events: list[Event]
+    orders: dict[str, Orders]
+    unsaid: bool
+    """The orders go out, but the answers and the events wait until the next drain is saved too."""
+
+
+class Core:
+    def __init__(
+        self, topology: Topology, settings: Settings, term: int, saved: Mapping[str, bytes], now_s: float
+    ) -> None:
+        self._topology, self._outbox = topology, Outbox(saved)
+        check_compatible(saved, settings, self._outbox)
+        self._unsaid = Unsaid(self._outbox, saved)
+        self.planner = planner = Planner(topology, settings, now_s)
+        self._number = planner.backbone.site
+        self._sites = Sites(planner, self._outbox, saved, now_s)
+        self._capacity = Capacity(planner, self._outbox, saved, now_s)
+        self._orders = OrderBook(planner, self._sites, self._capacity, term)
+        self._links = Links(planner, self._sites, self._capacity, self._orders, self._outbox)
+        self._catalogue = Catalogue(planner, self._sites, self._orders, self._outbox, saved)
+        self._doubt = Doubt(planner, self._outbox, saved)
+        self._requests = Requests(planner, self._sites, self._orders, self._outbox, self._unsaid, self._doubt)
+        self._warnings = self._requests.warnings
+        self._replanner = Replanner(planner, self._sites, self._capacity, self._orders, self._requests)
+        self._answers = Answers(planner, self._capacity, self._sites, self._requests.by_id)
+        self._requests.restore(saved)
+        self._links.changed(self._capacity.touched, now_s)
+        self._outbox.tell(now_s, "leader", f"term {term} takes over {len(planner.promises)} active requests")
+
+    # Commands from users.
+
+    def publish(self, dataset: Dataset, site: str, caller: api.Caller, now_s: float) -> api.DatasetView:
+        check_source(self._topology, site, "site")
+        view = self._catalogue.publish(dataset, site, caller, now_s)
+        if dataset.id in self._sites.pinned:
+            self._replanner.note_fault()  # it may be the only copy, back again
+        return view
+
+    def submit(self, submission: api.Submission, key: str, caller: api.Caller, now_s: float) -> api.RequestView:
+        body = msgspec.msgpack.encode(submission, order="deterministic")
+        if record := self._requests.by_key.get((caller.tenant, key)):
+            if record.body != body:
+                raise Conflict(f"Idempotency-Key: {key!r} was used for {record.id}, which asked for something else")
+            return self.request(record.id, now_s)
+        published = self._catalogue.find(submission.dataset)
+        dataset, id_ = published.dataset, f"r{self._outbox.next_event:06}"
+        names = destinations_in(submission, published.source, self._topology)
+        ask = Ask(id_, dataset, frozenset(self._number[name] for name in names), deadline_in(submission, now_s))
+        answer = self._answer(ask, caller, now_s, dry_run=False)
+        record = RequestRecord(id_, key, body, caller, dataset, published.source, names, now_s, ask.deadline_s or now_s)
+        record.labels, asked, event = submission.labels, record.summary, self._outbox.next_event
+        if isinstance(answer, api.Refusal):
+            record.state, record.refusal, record.ended_s = "refused", answer, now_s
+            self._outbox.tell(now_s, "refused", f"{asked}: {answer.reason}", request=id_, who=caller.name)
+        else:
+            record.promised_s, record.deadline_s = answer, ask.deadline_s or answer
+            self._outbox.tell(now_s, "accepted", f"{asked}, by {format_time(answer)}", request=id_, who=caller.name)
+            self._replanner.note_promise()
+        self._requests.add(record, event)
+        return self.request(id_, now_s)
+
+    def quote(self, question: api.Question, caller: api.Caller, now_s: float) -> api.Quote:
+        check_source(self._topology, question.source, "source")
+        size_bytes, names = question.size_bytes, destinations_in(question, question.source, self._topology)
+        dataset = Dataset(QUOTE, QUOTE, size_bytes, chunk_bytes_for(size_bytes, self.planner.settings.chunk_bytes))
+        self.planner.holdings[QUOTE] = {self._number[question.source]: dataset.whole}
+        ask = Ask(QUOTE, dataset, frozenset(self._number[name] for name in names), deadline_in(question, now_s))
+        answer = self._answer(ask, caller, now_s, dry_run=True)
+        return api.Quote(None, answer) if isinstance(answer, api.Refusal) else api.Quote(as_datetime(answer))
+
+    def _answer(self, ask: Ask, caller: api.Caller, now_s: float, *, dry_run: bool) -> float | api.Refusal:
+        if not self.takes_newcomers(now_s):
+            raise Unavailable(REPAIRING)
+        self.planner.advance(now_s)
+        claimed_round = 0 if self.settled else self._replanner.claimed_round(now_s)
+        refusal = over_quota(ask, caller.tenant, self.planner.settings.policy, self._requests.owed_bytes)
+        return refusal or self._answers.answer(ask, dry_run=dry_run, claimed_round=claimed_round)
+
+    def cancel(self, request_id: str, caller: api.Caller, now_s: float) -> api.RequestView:
+        record = self._record(request_id)
+        if record.state == "active":
+            self._outbox.tell(now_s, "cancelled", "its bookings are free again", request=record.id, who=caller.name)
+            self._requests.end(record, "cancelled", now_s)
+        elif record.state != "cancelled":
+            raise Conflict(f"request {record.id} is {record.state.replace('_', ', ')}, so there is nothing to cancel")
+        return self.request(record.id, now_s)
+
+    def declare(self, change: api.CapacityChange, caller: api.Caller, now_s: float) -> api.CapacityAnswer:
+        self.planner.advance(now_s)
+        declaring = Declaring(self.planner, self._capacity, change, now_s)
+        answer = declaring.decide()
+        if answer.applied:
+            about = {"link": (change.a, change.b)} if change.b else {"site": change.a}
+            self._outbox.tell(now_s, "capacity_declared", declaring.describe(), who=caller.name, **about)
+            self._links.changed(declaring.links, now_s)
+            if change.failure and any(map(self._capacity.is_impaired, declaring.links)):
+                self._doubt.dismiss(declaring.links, now_s)
+            self._replanner.note_fault()
+        return answer
+
+    def remove_replica(self, dataset: str, site: str, caller: api.Caller, now_s: float) -> None:
+        self._catalogue.remove_replica(self._catalogue.find(dataset), site, caller, now_s)
+
+    # Reports from movers, and the passing of time.
+
+    def report(self, inventory: Inventory, now_s: float) -> bool:
+        """Returns False if the inventory is out of sequence. The mover must then send a full one."""
+        site, planner = self._number.get(inventory.site), self.planner
+        if site is None or not self._sites.in_sequence(site, inventory):
+            return False
+        was_down, removals = self._sites.was_away(site), set(self._sites[site].removals)
+        change = self._sites.take(site, inventory, self._catalogue.by_id, now_s)
+        for dataset, holding in change.holdings.items():
+            if dataset in self._sites.pinned and site in planner.holdings[dataset]:
+                self._orders.pin(self._catalogue.by_id[dataset].dataset, [site])
+            if dataset in self._sites[site].landed:
+                self._requests.landed(dataset, inventory.site, holding, now_s)
+        for dataset in sorted(removals := removals - self._sites[site].removals):
+            self._catalogue.forget_if_gone(dataset)
+        if inventory.full or removals:
+            self._orders.renew(site, at_once=True)
+        elif inventory.troubles:
+            self._orders.renew(site)  # they confirm them
+        remeasured = self._capacity.measure_at(site, None if was_down else inventory.measured_bps, now_s)
+        self._links.changed(remeasured, now_s)
+        if dead := [link for link in remeasured if self._capacity.record(link).measured_bps == 0]:
+            self._sites.note_dead_links(dead)
+            self._doubt.begin(now_s)
+        if was_down or change.lost or change.regained or remeasured:
+            self._replanner.note_fault(change.holdings if change.lost else ())
+        return True
+
+    def tick(self, now_s: float, delay_s: float = 0.0) -> None:
+        """`delay_s` is how long it may take until users hear what is decided now."""
+        self.planner.advance(now_s)
+        if self._sites.find_silent(now_s):
+            self._doubt.begin(now_s)
+            self._replanner.note_fault()
+        self._links.check_confirmations(now_s)
+        if self.takes_newcomers(now_s):
+            self.decide_inherited(now_s)
+        self._warnings.end_doubts(now_s)
+        self._warnings.make_last_calls(now_s, delay_s)
+
+    def work(self, now_s: float) -> bool:
+        """One small step of a replan. Returns False when there is nothing to do."""
+        self.planner.advance(now_s)
+        return self._replanner.step(now_s)
+
+    @property
+    def settled(self) -> bool:
+        """False after a takeover or a fault, until damaged promises have had first claim."""
+        return not self._replanner.repairing
+
+    def takes_newcomers(self, now_s: float) -> bool:
+        """A new leader's wait for the sites counts towards a long repair, as its callers have waited too."""
+        overdue = now_s - self._replanner.repairing_since_s >= LONG_REPAIR_S
+        return self.settled or (overdue and not self._sites.awaited)
+
+    @property
+    def undecided(self) -> bool:
+        """An earlier leader left a yes unsaid. Nothing may show it until the first repair has decided it."""
+        return bool(self._unsaid.inherited)
+
+    def can_show(self, request_id: str) -> bool:
+        """While `undecided`, events wait. A request is not shown ahead of its own."""
+        return request_id not in self._unsaid.inherited and not self._outbox.has_untold(request_id)
+
+    def last_call_is_put_off(self, request_id: str) -> bool:
+        """It must not be shown meanwhile, since it would look safe."""
+        return request_id in self._warnings.last_calls.put_off
+
+    def decide_inherited(self, now_s: float) -> None:
+        """For a caller that can wait no longer: decides on what is known by now."""
+        if self.undecided:
+            self.planner.advance(now_s)
+            self._requests.decide_inherited(now_s)
+
+    @property
+    def next_last_call_s(self) -> float:
+        """For a caller that does not tick all the time."""
+        return min(self._warnings.last_calls.next_s, self._doubt.next_end_s)
+
+    def drain(self, now_s: float) -> Output:
+        for promise in self.planner.changed:
+            self._requests.publish_plan(promise)
+        self.planner.changed.clear()
+        unsaid, events = self._unsaid.drain(), [] if self.undecided else self._outbox.drain_events()
+        # What may yet be refused must not land on our orders.
+        withheld = {site for promise in self._requests.undecided for site in promise.destinations}
+        return Output(self._outbox.drain_changes(), events, self._orders.issue(now_s, withheld), unsaid)
+
+    # Queries.
+
+    def request(self, request_id: str, now_s: float) -> api.RequestView:
+        return request_view(self.planner, self._orders.fill, self._record(request_id), now_s, hops=True)
+
+    def _record(self, request_id: str) -> RequestRecord:
+        if request_id not in self._requests.by_id:
+            raise NotFound(f"request: there is no {request_id!r}")
+        return self._requests.by_id[request_id]
+
+    def requests(
+        self, now_s: float, state: str | None = None, dataset: str | None = None, label: str | None = None,
+        after: str | None = None, limit: int = 100,
+    ) -> api.RequestPage:  # fmt: skip
+        """Newest first. `state` may also be `at_risk` or `will_miss`, and `label` is `name` or `name=value`."""
+        found = self._requests.select(state, dataset and self._catalogue.find(dataset).dataset.id, label)
+        page = list(islice((each for each in found if not after or age_rank(each) < (len(after), after)), limit + 1))
+        views = (request_view(self.planner, self._orders.fill, record, now_s, hops=False) for record in page[:limit])
+        return api.RequestPage(tuple(views), page[limit - 1].id if len(page) > limit else None)
+
+    def has_reported(self, site: str, dataset: str) -> bool:
+        """Whether the site's inventories show the dataset. `publish` takes that on trust, so ask this first."""
+        state = self._sites[self._number[site]]
+        return dataset in state.landed or dataset in state.loose or dataset in state.removals
+
+    def awaits_confirmation(self, change: api.CapacityChange, now_s: float) -> bool:
+        """Whether the movers may still be sending faster than a change that was applied allows."""
+        self._links.check_confirmations(now_s)
+        return self._links.awaits_confirmation(links_of(self.planner, change))
+
+    def dataset(self, name_or_id: str) -> api.DatasetView:
+        return self._catalogue.view(self._catalogue.find(name_or_id))
+
+    def datasets(self) -> list[api.DatasetView]:
+        return [self._catalogue.view(record) for record in self._catalogue.by_id.values()]
+
+    def speaker(self, site: str) -> tuple[str, str | None]:
+        """The mover that last reported for a site, and its boot."""
+        state = self._sites[self.planner.backbone.site[site]]
+        return next((mover.name for mover in state.movers if mover.state == "leads"), site), state.boot
+
+    def status(self, now_s: float) -> api.Status:
+        planner, troubled = self.planner, self._warnings.troubled.values()
+        will_miss = sum(bool(record.warned) for record in troubled)
+        return api.Status(
+            now=as_datetime(now_s),
+            term=self._orders.term,
+            slot_s=planner.settings.slot_s,
+            reserve=planner.settings.reserve,
+            active=len(planner.promises),
+            at_risk=len(troubled) - will_miss,
+            will_miss=will_miss,
+            sites=tuple(self._sites.view(number, site) for number, site in enumerate(self._topology.sites)),
+            links=tuple(self._links.view(link, now_s) for link in range(planner.timetable.links)),
+        )
+
+    def timetable(self, now_s: float) -> api.TimetableView:
+        self.planner.advance(now_s)
+        return timetable_view(self.planner)
+
+    def events(self, after: int, limit: int) -> list[Event]:
+        return self._outbox.events(after, limit)

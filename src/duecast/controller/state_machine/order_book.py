@@ -1,0 +1,138 @@
+"""The orders of every site, kept up to date piece by piece so that a yes costs little."""
+
+from collections import defaultdict
+from collections.abc import Container, Iterable
+from operator import attrgetter
+
+from duecast.controller.state_machine.capacity import Capacity
+from duecast.controller.state_machine.sites import Sites
+from duecast.model.dataset import Dataset
+from duecast.model.orders import Duty, Fetch, Orders, Pull
+from duecast.planner.filling import Fill
+from duecast.planner.planner import Planner
+from duecast.planner.plans import Promise
+
+WAIT_FOR_EACH_DUTY_S = 0.005
+
+
+class OrderBook:
+    def __init__(self, planner: Planner, sites: Sites, capacity: Capacity, term: int) -> None:
+        self._planner, self._backbone, self._sites, self._capacity = planner, planner.backbone, sites, capacity
+        self.term, self._version = term, 0
+        self.fill, self._planned_s = Fill(), 0.0
+        self.reach_round = planner.now_round + planner.settings.ahead_slots * planner.settings.rounds
+        """Bookings before this round are ordered."""
+        self._booked: list[dict[str, list[Fetch]]] = [{} for _ in self._backbone.ends]
+        self._links_of: dict[str, list[int]] = {}
+        self._fetches: dict[int, tuple[Fetch, ...]] = {}
+        """For each link, merged and in order. Missing if out of date."""
+        self._duties: list[dict[str, Duty]] = [{} for _ in self._backbone.names]
+        self._sites_of: defaultdict[str, set[int]] = defaultdict(set)
+        self._due_s = dict.fromkeys(range(len(self._duties)), 0.0)
+        """The sites that need new orders, and how soon."""
+        self._sent_s = [0.0] * len(self._backbone.names)
+
+    @property
+    def next_stamp(self) -> tuple[int, int]:
+        """The (term, version) of the next orders."""
+        return self.term, self._version + 1
+
+    def renew(self, site: int, *, at_once: bool = False) -> None:
+        """A burst of requests shares its orders: unless it is urgent, a site gets new ones once in a while."""
+        if at_once:
+            self._due_s[site] = 0.0
+        else:
+            self._renew_after(site, 0.0)
+
+    def _renew_after(self, site: int, gap_s: float) -> None:
+        least_s = min(self._planner.settings.heartbeat_s, self._planner.settings.round_s / 10)
+        self._due_s[site] = min(self._sent_s[site] + max(least_s, gap_s), self._due_s.get(site, float("inf")))
+
+    def list_bookings(self, promise: Promise) -> None:
+        """Order what its plan has within reach, and nothing else for it."""
+        fetches: defaultdict[int, list[Fetch]] = defaultdict(list)
+        if promise.plan.first_round < self.reach_round:
+            dataset = promise.dataset.id
+            for link, round_, first, end in promise.plan.until(self.reach_round).tolist():
+                fetches[link].append(Fetch(dataset, first, end, round_, True))
+        for link in self._links_of.pop(promise.id, ()):
+            del self._booked[link][promise.id]
+            self._touch(link)
+        for link, listed in fetches.items():
+            self._booked[link][promise.id] = listed
+            self._touch(link)
+        if fetches:
+            self._links_of[promise.id] = list(fetches)
+
+    def hasten(self, promise: Promise) -> bool:
+        """Whether it is booked soon. Then its orders go out with the commit of its yes, which may be our last."""
+        if soon := promise.plan.first_round < self.reach_round:
+            for link in promise.plan.routes:
+                self.renew(self._backbone.heads[link], at_once=True)
+        return soon
+
+    def _touch(self, link: int) -> None:
+        self._fetches.pop(link, None)
+        self.renew(self._backbone.heads[link])
+
+    def pin(self, dataset: Dataset, sites: Iterable[int]) -> None:
+        """These sites keep what they get of the dataset until `dismiss`, since a later repair may rely on it."""
+        for site in set(sites) - self._sites_of[dataset.id]:
+            self.assign(site, Duty(dataset))
+
+    def assign(self, site: int, duty: Duty) -> None:
+        if self._duties[site].get(duty.dataset.id) != duty:
+            self._duties[site][duty.dataset.id] = duty
+            self._sites_of[duty.dataset.id].add(site)
+            if self._due_s.get(site) == 0:  # as in a takeover, which assigns every duty
+                return
+            settings = self._planner.settings
+            if any(promised_s < self.reach_round * settings.round_s for _, promised_s in duty.promises):
+                self.renew(site)
+            else:  # no hurry, and orders list every duty, so the cost of each yes would grow with their number
+                self._renew_after(site, min(settings.slot_s, len(self._duties[site]) * WAIT_FOR_EACH_DUTY_S))
+
+    def dismiss(self, dataset: str) -> None:
+        for site in self._sites_of.pop(dataset, ()):
+            del self._duties[site][dataset]
+            for link in self._backbone.links_into[site]:
+                self._fetches.pop(link, None)
+            self.renew(site)
+
+    def work_ahead(self, fill: Fill, planned_s: float) -> None:
+        self.fill, self._planned_s = fill, planned_s
+        self._fetches.clear()
+        self._due_s = dict.fromkeys(range(len(self._duties)), 0.0)
+
+    def issue(self, now_s: float, withheld: Container[int]) -> dict[str, Orders]:
+        due = sorted(site for site, due_s in self._due_s.items() if due_s <= now_s and site not in withheld)
+        self._version += bool(due)
+        for site in due:
+            del self._due_s[site]
+            self._sent_s[site] = now_s
+        # Without a site's inventory its duties might leave out something that it holds, and it would delete that.
+        return {self._backbone.names[site]: self._orders(site, now_s) for site in due if self._sites[site].has_reported}
+
+    def _orders(self, site: int, now_s: float) -> Orders:
+        backbone, rates, removals = self._backbone, self._capacity.rates, self._sites[site].removals
+        pulls, serves = [], {}
+        for link in backbone.links_into[site]:
+            neighbour, fetches = backbone.ends[link][0], self._fetches_on(link)
+            if removals:  # the old replica goes first, and only then may a new one arrive
+                fetches = tuple(fetch for fetch in fetches if fetch.dataset not in removals)
+            pulls.append(Pull(neighbour, rates[link], self._capacity.probe_bps(link, now_s), fetches))
+            serves[neighbour] = rates[backbone.reverse(link)]
+        duties = tuple(self._duties[site].values())
+        if removals:
+            duties = tuple(duty for duty in duties if duty.dataset.id not in removals)
+        stamp = backbone.names[site], self.term, self._version, now_s
+        told = self._sites.troubles_told(site)
+        return Orders(*stamp, tuple(pulls), serves, duties, tuple(sorted(removals)), self._planned_s, told)
+
+    def _fetches_on(self, link: int) -> tuple[Fetch, ...]:
+        if link not in self._fetches:
+            duties = self._duties[self._backbone.heads[link]]
+            fetches = [fetch for listed in self._booked[link].values() for fetch in listed]
+            fetches += [fetch for fetch in self.fill.fetches.get(link, ()) if fetch.dataset in duties]
+            self._fetches[link] = tuple(sorted(fetches, key=attrgetter("round")))  # stable, so booked ones stay first
+        return self._fetches[link]

@@ -1,0 +1,263 @@
+"""What the movers have reported: who is up, and what they hold. Soft state, but for who is down and what is told."""
+
+import math
+from collections.abc import Mapping
+from dataclasses import dataclass, field
+from functools import reduce
+from itertools import islice
+from operator import or_
+from typing import NamedTuple
+
+from msgspec import Struct
+
+from duecast.controller.state_machine.records import DatasetRecord, Outbox, saved_in
+from duecast.model.api import SiteView
+from duecast.model.chunks import Chunks, from_runs, runs
+from duecast.model.orders import MOST_TROUBLES, Holding, Inventory, MoverState
+from duecast.model.topology import Site
+from duecast.planner.planner import Planner
+
+TAKEOVER_S, LONGEST_TAKEOVER_S = 3.0, 5.0
+"""How long a new leader waits for sites to report before it plans without them. Longer while they keep coming."""
+STRAGGLE_S = 1.0
+"""After the last that came. If nine in ten are in, the rest get no more: every answer waits meanwhile."""
+MOST_UNKNOWN = 10_000
+"""Datasets that a site holds and the catalogue lacks."""
+LONGEST_BOOT = 200
+
+
+class DownRecord(Struct, frozen=True):
+    since_s: float
+
+
+class TroublesRecord(Struct, frozen=True):
+    """How many troubles of a mover's boot have become events."""
+
+    boot: str = ""
+    told: int = 0
+
+
+@dataclass
+class SiteState:
+    heard_s: float
+    boot: str | None = None
+    """None until it reports to this leader."""
+    number: int = 0
+    free_bytes: int | None = None
+    clock_offset_s: float | None = None
+    obeying: tuple[int, int] = (0, 0)
+    movers: tuple[MoverState, ...] = ()
+    datasets: set[str] = field(default_factory=set)
+    landed: set[str] = field(default_factory=set)
+    loose: dict[str, Holding] = field(default_factory=dict)
+    """What it holds that nothing pins. It may be deleting those at this moment, so no plan may rely on them."""
+    removals: set[str] = field(default_factory=set)
+    unpacking_bytes: int = 0
+    """Space that landing its promised datasets will take."""
+
+    @property
+    def has_reported(self) -> bool:
+        return self.boot is not None
+
+    def loose_chunks(self, dataset: str) -> Chunks:
+        return _chunks_in(self.loose[dataset]) if dataset in self.loose else 0
+
+
+def _chunks_in(holding: Holding) -> Chunks:
+    return from_runs(run for run in holding.runs if run[0] < run[1])
+
+
+class Change(NamedTuple):
+    holdings: dict[str, Holding]
+    """Of the known datasets that were reported on."""
+    lost: bool
+    """The site no longer holds something that it did."""
+    regained: bool
+    """Chunks that were loose can now be relied on, as happens just after a site's return."""
+
+
+class Sites:
+    def __init__(self, planner: Planner, outbox: Outbox, saved: Mapping[str, bytes], now_s: float) -> None:
+        self._planner, self._outbox, self._names = planner, outbox, planner.backbone.names
+        silence_s = planner.settings.silence_s
+        self._states = [SiteState(now_s - silence_s + min(silence_s, TAKEOVER_S)) for _ in self._names]
+        numbers = planner.backbone.site
+        planner.down = {numbers[name] for name, _ in saved_in(saved, "site", DownRecord) if name in numbers}
+        self.awaited = set(range(len(self._names))) - planner.down
+        """Sites that are thought to be up, and have not yet reported to this leader."""
+        self._missed: set[int] = set()
+        """Those of them whose links have died meanwhile. They were away, though never called down."""
+        self._heard_any_s = -math.inf
+        self._troubles = dict(saved_in(saved, "troubles", TroublesRecord))
+        self.lost_last_copy: dict[str, int] = {}
+        """For a pinned dataset, the site that most recently lost a chunk that no other held."""
+        self.stale_datasets: set[str] = set()
+        """Whose holdings have changed since the last replan."""
+        self.pinned: dict[str, tuple[int, int]] = {}
+        """For each dataset with an active request, the (term, version) of the first orders that say to keep it."""
+        self.began_s = self._checked_s = now_s
+        self._arrived_s: float | None = None
+        """When an awaited site reported, if any has since the last check."""
+
+    def __getitem__(self, site: int) -> SiteState:
+        return self._states[site]
+
+    def was_away(self, site: int) -> bool:
+        """Ask before taking its report."""
+        return site in self._planner.down or (site in self.awaited and site in self._missed)
+
+    def note_dead_links(self, links: list[int]) -> None:
+        self._missed |= self.awaited.intersection(self._planner.backbone.tails[link] for link in links)
+
+    def in_sequence(self, site: int, inventory: Inventory) -> bool:
+        state = self._states[site]
+        if inventory.full:
+            return inventory.boot != state.boot or inventory.number > state.number
+        return inventory.boot == state.boot and inventory.number == state.number + 1
+
+    def take(self, site: int, inventory: Inventory, known: Mapping[str, DatasetRecord], now_s: float) -> Change:
+        state = self._states[site]
+        state.heard_s, state.boot, state.number, state.obeying = (
+            now_s,
+            inventory.boot,
+            inventory.number,
+            inventory.obeying,
+        )
+        state.free_bytes, state.clock_offset_s = inventory.free_bytes, inventory.clock_s - now_s
+        state.movers = inventory.movers
+        self._heard_any_s = now_s
+        self.reserve_for_unpacking(site, 0)
+        if site in self.awaited:
+            self.awaited.remove(site)
+            self._arrived_s = now_s
+        if site in self._planner.down:
+            self._planner.down.remove(site)
+            self._outbox.save("site", inventory.site, None)
+            self._outbox.tell(now_s, "site_up", f"site {inventory.site} is back", site=inventory.site)
+        if inventory.troubles:
+            self._tell_troubles(site, inventory, now_s)
+        earlier = loose = state.loose
+        if inventory.full:
+            earlier = dict.fromkeys(sorted({*state.datasets, *state.loose, *state.removals}), Holding(()))
+        reported = earlier | inventory.holdings
+        holdings = {dataset: holding for dataset, holding in reported.items() if dataset in known}
+        # It reports a dataset only when that changes, so one that is published later must be remembered until then.
+        unknown = ((dataset, holding) for dataset, holding in reported.items() if holding.runs and dataset not in known)
+        state.loose = dict(islice(unknown, MOST_UNKNOWN))
+        losses = [self._hold(site, known[dataset], holding) for dataset, holding in holdings.items()]
+        regained = any(dataset in self.pinned and dataset in state.datasets for dataset in loose)
+        return Change(holdings, any(losses), regained)
+
+    def _tell_troubles(self, site: int, inventory: Inventory, now_s: float) -> None:
+        troubles, boot, first = (
+            inventory.troubles[:MOST_TROUBLES],
+            inventory.boot[:LONGEST_BOOT],
+            inventory.first_trouble,
+        )
+        if first is not None:
+            told_boot, told = self.troubles_told(site)
+            troubles, told = troubles[max(0, told - first) if boot == told_boot else 0 :], first + len(troubles)
+            if troubles:
+                self._troubles[inventory.site] = record = TroublesRecord(boot, told)
+                self._outbox.save("troubles", inventory.site, record)
+        for trouble in troubles:
+            self._outbox.tell(now_s, "site_trouble", trouble[:500], site=inventory.site)
+
+    def troubles_told(self, site: int) -> tuple[str, int]:
+        record = self._troubles.get(self._names[site], TroublesRecord())
+        return record.boot, record.told
+
+    def _hold(self, site: int, record: DatasetRecord, holding: Holding) -> bool:
+        dataset, state = record.dataset, self._states[site]
+        chunks = _chunks_in(holding) & dataset.whole
+        landed = holding.landed and chunks == dataset.whole
+        if dataset.id in state.removals:
+            if not chunks:
+                state.removals.remove(dataset.id)
+                record.removals.remove(self._names[site])
+                self._outbox.save("dataset", dataset.id, record)
+            chunks = 0
+        elif chunks and not landed and not (dataset.id in self.pinned and state.obeying >= self.pinned[dataset.id]):
+            state.loose[dataset.id], chunks = holding, 0
+        before = self._planner.holdings[dataset.id].get(site, 0)
+        self.assume(site, dataset.id, chunks)
+        (state.landed.add if landed and chunks else state.landed.discard)(dataset.id)
+        lost = before & ~chunks if dataset.id in self.pinned else 0
+        if lost and lost & ~reduce(or_, self._planner.holdings[dataset.id].values(), 0):
+            self.lost_last_copy[dataset.id] = site
+        return bool(lost)
+
+    def unpin(self, dataset: str) -> None:
+        del self.pinned[dataset]
+        self.lost_last_copy.pop(dataset, None)
+        for site, chunks in list(self._planner.holdings[dataset].items()):
+            state = self._states[site]
+            if dataset not in state.landed and state.has_reported:
+                state.loose[dataset] = Holding(tuple(runs(chunks)))
+                self.assume(site, dataset, 0)
+
+    def assume(self, site: int, dataset: str, chunks: int) -> None:
+        """Take these to be the chunks that the site holds, until it says otherwise."""
+        holdings = self._planner.holdings[dataset]
+        if holdings.get(site, 0) != chunks:
+            self.stale_datasets.add(dataset)
+        if chunks:
+            holdings[site] = chunks
+            self._states[site].datasets.add(dataset)
+        else:
+            holdings.pop(site, None)
+            self._states[site].datasets.discard(dataset)
+            self._states[site].landed.discard(dataset)
+
+    def reserve_for_unpacking(self, site: int, size_bytes: int) -> None:
+        state = self._states[site]
+        state.unpacking_bytes += size_bytes
+        if state.free_bytes is not None:
+            self._planner.space_bytes[site] = state.free_bytes - state.unpacking_bytes
+
+    def is_current(self, site: int) -> bool:
+        """Whether the planner knows all that it holds: it has not fallen quiet, nor just restarted."""
+        state = self._states[site]
+        quiet = state.heard_s < self._checked_s - 2 * self._planner.settings.heartbeat_s
+        return not quiet and not any(dataset in self.pinned for dataset in state.loose)
+
+    def find_silent(self, now_s: float) -> list[int]:
+        """Mark the sites that have fallen silent as down, and return them."""
+        settings = self._planner.settings
+        passed_s, self._checked_s = now_s - self._checked_s, now_s
+        self._wait_for_stragglers()
+        # A controller that was paused knows nothing of the sites. One that hears none of them doubts itself for a time.
+        paused, deaf = passed_s > settings.silence_s / 2, 1 / 3 < (now_s - self._heard_any_s) / settings.silence_s < 2
+        silent = []
+        for site, state in enumerate(self._states):
+            if deaf and not paused and state.heard_s > self._heard_any_s - settings.silence_s / 3:
+                state.heard_s = now_s  # it fell silent with the rest, and TCP may wait as long again before it retries
+            elif deaf or paused:
+                state.heard_s = min(now_s, state.heard_s + passed_s)
+            elif now_s - state.heard_s >= settings.silence_s and site not in self._planner.down:
+                silent.append(site)
+        for site in silent:
+            self.mark_down(site, now_s)
+        return silent
+
+    def _wait_for_stragglers(self) -> None:
+        arrived_s, self._arrived_s = self._arrived_s, None
+        if arrived_s is None:
+            return
+        few, silence_s = 10 * len(self.awaited) <= len(self._states), self._planner.settings.silence_s
+        for state in (self._states[site] for site in self.awaited):
+            latest_s = max(state.heard_s + silence_s, min(arrived_s + STRAGGLE_S, self.began_s + LONGEST_TAKEOVER_S))
+            state.heard_s = (arrived_s + STRAGGLE_S if few else latest_s) - silence_s
+
+    def mark_down(self, site: int, now_s: float) -> None:
+        self._planner.down.add(site)
+        self.awaited.discard(site)
+        self._outbox.save("site", self._names[site], DownRecord(now_s))
+        self._outbox.tell(now_s, "site_down", f"site {self._names[site]} is down", site=self._names[site])
+
+    def view(self, number: int, site: Site) -> SiteView:
+        state, up = self._states[number], number not in self._planner.down
+        movers = state.movers if up else ()
+        return SiteView(
+            site.name, site.relay, site.lat, site.lon, site.groups, up, state.free_bytes, state.clock_offset_s, movers
+        )

@@ -1,0 +1,1 @@
+"""Metrics and the format of events, for monitoring systems."""
