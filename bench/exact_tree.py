@@ -4,8 +4,8 @@ import numpy as np
 from scipy.optimize import Bounds, LinearConstraint, milp
 from scipy.sparse import block_diag, csr_array, eye_array, hstack, vstack
 
+from duecast.planner.graph.steiner import Graph
 from duecast.planner.kernel import Bools, Floats, Ints
-from duecast.planner.steiner import Graph
 
 
 def cheapest_cost(graph: Graph, weight: Floats, holders: Bools, wanted: Bools, max_depth: int) -> float:

@@ -11,8 +11,8 @@ from typing import NamedTuple
 import numpy as np
 
 from bench.lp import Programme
+from duecast.planner.graph.steiner import Graph
 from duecast.planner.kernel import Floats, Ints
-from duecast.planner.steiner import Graph
 
 MOST_SHARE = 2.0
 

@@ -18,10 +18,10 @@ from duecast.model.dataset import Dataset
 from duecast.model.settings import Settings
 from duecast.model.topology import Link, Site, Topology
 from duecast.model.units import GBPS
-from duecast.planner.admission import admit
+from duecast.planner.admission.decide import admit
 from duecast.planner.kernel import Floats
-from duecast.planner.planner import Planner
-from duecast.planner.plans import Promise
+from duecast.planner.state import Planner
+from duecast.planner.timetable.plans import Promise
 
 SETTINGS = Settings(chunk_bytes=15 * 10**9, elbow_room=0)
 """A hundred chunks in a slot on the slowest link, as in a simulation. No elbow room, since the oracle has none."""

@@ -15,12 +15,12 @@ from msgspec.structs import replace
 
 from duecast.model.scenario import ScenarioRequest, parse_scenario
 from duecast.model.units import TB
-from duecast.planner.cuts import secured
+from duecast.planner.admission.cuts import secured
+from duecast.planner.graph.steiner import steiner_tree
 from duecast.planner.kernel import Bools, Floats
-from duecast.planner.planner import Planner
-from duecast.planner.plans import END, FIRST, LINK, ROUND, Promise
-from duecast.planner.routing import by_holders
-from duecast.planner.steiner import steiner_tree
+from duecast.planner.routing.router import by_holders
+from duecast.planner.state import Planner
+from duecast.planner.timetable.plans import END, FIRST, LINK, ROUND, Promise
 from duecast.simulator.history import History
 from duecast.simulator.simulation import Simulation
 

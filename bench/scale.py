@@ -29,9 +29,9 @@ from duecast.lab.scale import Miniature
 from duecast.model.dataset import Dataset
 from duecast.model.scenario import Fault, Scenario
 from duecast.model.units import TB
-from duecast.planner.admission import admit
-from duecast.planner.planner import Planner
-from duecast.planner.plans import Promise
+from duecast.planner.admission.decide import admit
+from duecast.planner.state import Planner
+from duecast.planner.timetable.plans import Promise
 
 SLOT_S, MINUTE_S = 300, 60
 generator: Any = scenarios  # it has no types

@@ -14,8 +14,8 @@ import numpy as np
 
 from bench import scenarios
 from bench.exact_tree import cheapest_cost
+from duecast.planner.graph.steiner import Graph, hops_from, make_graph, steiner_tree
 from duecast.planner.kernel import Bools, Floats
-from duecast.planner.steiner import Graph, hops_from, make_graph, steiner_tree
 
 
 class Case(NamedTuple):

@@ -35,7 +35,7 @@ exact solve has none.
 it has placed when one promise fails, and prices a link the same in every round. In a full timetable the room that is
 left is a few rounds on a few links, and reaching it takes a chain of moves.
 
-Negotiation (`planner/bidding.py`) is PathFinder, the method that routes wires in FPGAs. The newcomer is booked at once,
+Negotiation (`planner/admission/bidding.py`) is PathFinder, the method that routes wires in FPGAs. The newcomer is booked at once,
 overbooking if it must. Each chunk on an overbooked link and round then looks for a cheaper tree in the time-expanded
 network, and the rent of whatever stays overbooked rises, until nothing is or the work runs out. Nothing is thrown
 away, and chains of moves come about by themselves. The result goes through the checker like any other plan.

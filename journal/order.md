@@ -33,7 +33,7 @@ dead code, no unused dependency and one cycle. Most of what follows was found by
 | `net/transport.py`, `mover/link.py` | asyncio's TLS, aiohttp's WebSocket | Their copies cost more than the hashing ([mover-cpu.md](mover-cpu.md)). Small messages do use aiohttp. |
 | `ledger/etcd.py` | `etcd3aio`, `aetcd` | It sends a slow call to the next member too, which is what bounds a failover ([ledger-log.md](ledger-log.md)). |
 | `ledger/member/wal.py` | `protobuf` | A few kinds of record, in 22 lines. The library would need etcd's schemas and generated code. |
-| `planner/flows.py`, `planner/steiner/` | `scipy`, `networkx` | They are called from inside compiled kernels, where neither can go. The tests and benchmarks use HiGHS as the judge. |
+| `planner/graph/flows.py`, `planner/graph/steiner/` | `scipy`, `networkx` | They are called from inside compiled kernels, where neither can go. The tests and benchmarks use HiGHS as the judge. |
 | `model/chunks.py` | `pyroaring` | A set of at most 65,536 chunks is an `int`: immutable, hashable, and with its algebra built in. |
 | `model/units.py` | `humanfriendly` | Bits and bytes must never be mistaken for each other, and an error must name its field. |
 | `controller/api/openapi.py` | FastAPI | `msgspec` makes the schemas already. FastAPI would bring a second server and a second set of types. |

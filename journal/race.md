@@ -133,7 +133,7 @@ fill the smallest cut, and they are easy to find here: three passes, in which ea
 others load least, fill it exactly from all 40 sources. With links of random rates they come within 6% on average, and 9% at
 worst. The last row would need a change in the movers, for 2%, and was left.
 
-That is `planner/packing.py`. The dataset is dealt to the trees in stripes of two chunks, and each link's orders list its
+That is `planner/backfill/packing.py`. The dataset is dealt to the trees in stripes of two chunks, and each link's orders list its
 stripes before any other work ahead. Movers, bookings and pacing are as they were. Two things went wrong on the way:
 
 - **Bookings that fall due go first, and by other trees.** With stripes simply dealt in turn, a booking took from the source

@@ -121,7 +121,7 @@ is a run, on a machine of 8 cores.
 | the worst of eight huge questions, as soon as possible or sooner | 3.7 s | 1.5, 1.0 s |
 | the leader's memory | 1,135 MiB | 595, 590 MiB |
 
-- **Links of one rate share their limits** (`planner/limits.py`). Those were three quarters of the timetable. Four hours of `urgent`
+- **Links of one rate share their limits** (`planner/timetable/limits.py`). Those were three quarters of the timetable. Four hours of `urgent`
   and of `stormy` give the same histories as before.
 - **"As soon as possible" had no bound.** With 400 large copies booked, one such question took **12 s**. Its search now turns rough
   after about 50 trees (1,300 on 40 sites), and the same questions take 3.2 s at most. Most promises are within a fifth of what they were,

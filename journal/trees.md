@@ -25,7 +25,7 @@ The kernels compile in about 8 s, once. The weak spot is a limit that binds hard
 
 ## The method
 
-1. Dual ascent gives a floor and a first tree (`planner/steiner/ascent.py`).
+1. Dual ascent gives a floor and a first tree (`planner/graph/steiner/ascent.py`).
 2. Targets that are too deep are cut off and connected again.
 3. Each target and fork looks for a cheaper path from the rest of the tree, until none finds one (`search.py`).
 4. Unless the tree is within 1% of the floor, steps 2 and 3 are repeated from an empty tree, nearest target first and

@@ -17,9 +17,9 @@ import numpy as np
 from bench.outcome import Outcome
 from duecast.model.scenario import Scenario
 from duecast.model.units import TB
-from duecast.planner.backbone import Backbone
+from duecast.planner.graph.backbone import Backbone
+from duecast.planner.graph.steiner import steiner_tree
 from duecast.planner.kernel import Floats, Ints
-from duecast.planner.steiner import steiner_tree
 
 DUST_TB = 1e-7
 """Less than this is a rounding error."""

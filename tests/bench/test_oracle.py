@@ -3,7 +3,7 @@ import pytest
 
 from bench.oracle import Copy, share_that_fits
 from bench.refusals import examine, report
-from duecast.planner.steiner import make_graph
+from duecast.planner.graph.steiner import make_graph
 
 FORK = make_graph(4, [0, 1, 1], [1, 2, 3])
 ROOM = np.full((3, 10), 5.0)

@@ -6,9 +6,9 @@ import pytest
 from duecast.model.dataset import Dataset
 from duecast.model.settings import Settings
 from duecast.model.topology import Link, Site, Topology
-from duecast.planner.checker import totals_problem
-from duecast.planner.planner import Planner
-from duecast.planner.plans import Plan, Promise
+from duecast.planner.state import Planner
+from duecast.planner.timetable.plans import Plan, Promise
+from duecast.planner.validation import totals_problem
 
 AB, BC = 0, 2
 DATASET = Dataset("d", "d", 100, 10)

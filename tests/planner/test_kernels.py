@@ -7,12 +7,12 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from duecast.model.chunks import span
-from duecast.planner.flows import short_site, smallest_cuts
+from duecast.planner.graph.flows import short_site, smallest_cuts
+from duecast.planner.graph.steiner import make_graph
 from duecast.planner.kernel import Ints
-from duecast.planner.plans import Plan, in_order
-from duecast.planner.sifting import sift
-from duecast.planner.steiner import make_graph
-from duecast.planner.stripes import book_late, carry, numbered
+from duecast.planner.routing.stripes import book_late, carry, numbered
+from duecast.planner.timetable.plans import Plan, in_order
+from duecast.planner.timetable.reconcile import sift
 
 SITES, CHUNKS = 5, 12
 ENDS = [ends for a, b in combinations(range(SITES), 2) for ends in ((a, b), (b, a))]

@@ -1,8 +1,8 @@
 import numpy as np
 
-from duecast.planner.lending import Lender
-from duecast.planner.prices import Prices
-from duecast.planner.steiner import make_graph
+from duecast.planner.graph.steiner import make_graph
+from duecast.planner.routing.lending import Lender
+from duecast.planner.routing.prices import Prices
 
 SOURCE, NEIGHBOUR, BOTH, BEYOND = (np.array(each, np.bool_) for each in ([1, 0, 0], [0, 1, 0], [0, 1, 1], [0, 0, 1]))
 

@@ -4,7 +4,7 @@ import numpy as np
 
 from duecast.model.orders import Rates
 from duecast.model.settings import Settings
-from duecast.planner.limits import UNLIMITED, ByRow, Limits
+from duecast.planner.timetable.limits import UNLIMITED, ByRow, Limits
 
 SETTINGS = Settings()
 FAST: Rates = ((0.0, 10**11),)

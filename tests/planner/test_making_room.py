@@ -11,16 +11,17 @@ from bench.refusals import SETTINGS, ask, examine, random_copy, small_backbone
 from duecast.model.dataset import Dataset
 from duecast.model.topology import Link, Site, Topology
 from duecast.model.units import GBPS
-from duecast.planner import making_room, routing
-from duecast.planner.admission import ASAP, admit, earliest
-from duecast.planner.checker import delivery_problem, totals_problem
+from duecast.planner.admission import reroute as making_room
+from duecast.planner.admission.decide import ASAP, admit, earliest
+from duecast.planner.admission.timed_trees import NO_CELL, timed_tree
+from duecast.planner.graph.steiner import make_graph, steiner_tree
 from duecast.planner.kernel import Ints
-from duecast.planner.planner import Planner
-from duecast.planner.plans import Promise
-from duecast.planner.repair import release, repair
-from duecast.planner.steiner import make_graph, steiner_tree
-from duecast.planner.timed_trees import NO_CELL, timed_tree
-from duecast.planner.timetable import Limit
+from duecast.planner.repair.replan import release, repair
+from duecast.planner.routing import router as routing
+from duecast.planner.state import Planner
+from duecast.planner.timetable.plans import Promise
+from duecast.planner.timetable.table import Limit
+from duecast.planner.validation import delivery_problem, totals_problem
 
 
 def planner_on(links: str) -> Planner:

@@ -6,8 +6,8 @@ import numpy as np
 import pytest
 
 from duecast.lab.scale import halvorsen
-from duecast.planner.backbone import Backbone
-from duecast.planner.packing import pack_trees
+from duecast.planner.backfill.packing import pack_trees
+from duecast.planner.graph.backbone import Backbone
 
 BACKBONE = Backbone(halvorsen().topology())
 

@@ -1,7 +1,7 @@
 from hypothesis import given
 from hypothesis import strategies as st
 
-from duecast.planner.spreading import Copies
+from duecast.planner.backfill.spreading import Copies
 
 SETS = st.integers(0, 2**12 - 1)
 

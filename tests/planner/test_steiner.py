@@ -3,14 +3,14 @@ from itertools import product
 
 import numpy as np
 import pytest
+from duecast.planner.graph.steiner.ascent import dual_ascent, earliest_paid
+from duecast.planner.graph.steiner.forest import Task, plant, survey
+from duecast.planner.graph.steiner.graph import pop, push
+from duecast.planner.graph.steiner.search import complete, make_labels, reconnect
 
 from bench.exact_tree import cheapest_cost
+from duecast.planner.graph.steiner import FAR, Graph, hops_from, make_graph, steiner_tree
 from duecast.planner.kernel import Bools, Floats, Ints
-from duecast.planner.steiner import FAR, Graph, hops_from, make_graph, steiner_tree
-from duecast.planner.steiner.ascent import dual_ascent, earliest_paid
-from duecast.planner.steiner.forest import Task, plant, survey
-from duecast.planner.steiner.graph import pop, push
-from duecast.planner.steiner.search import complete, make_labels, reconnect
 
 Case = tuple[Graph, Floats, Bools, Bools, int]
 

@@ -12,7 +12,7 @@ from duecast.mover.core.instructions import LastCall
 from duecast.mover.core.state import MoverCore
 from duecast.mover.core.stock import Stock
 from duecast.mover.core.troubles import Troubles
-from duecast.planner.timetable import Timetable
+from duecast.planner.timetable.table import Timetable
 from tests.seeded.controller import Ledger
 
 Method = Callable[..., Any]

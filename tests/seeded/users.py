@@ -9,7 +9,7 @@ from duecast.model.api import Caller, CapacityAnswer, CapacityChange, Offer, Req
 from duecast.model.dataset import Dataset, chunk_bytes_for
 from duecast.model.errors import DuecastError, Unavailable
 from duecast.model.units import as_datetime
-from duecast.planner.plans import Plan
+from duecast.planner.timetable.plans import Plan
 from tests.seeded.cluster import Cluster
 from tests.seeded.controller import Question
 from tests.seeded.world import Action

@@ -214,7 +214,7 @@ def test_a_burst_of_refusals_gets_only_a_few_long_searches(monkeypatch: pytest.M
     """Each can take half a second. Twenty in a row once kept other answers waiting for 13 s."""
     searches: list[float] = []
     stage = Stage("a-b b-c c-d")  # too many hops, which no cut can prove
-    monkeypatch.setattr("duecast.planner.admission.book_making_room", lambda *_: searches.append(stage.now_s))
+    monkeypatch.setattr("duecast.planner.admission.decide.book_making_room", lambda *_: searches.append(stage.now_s))
     for _ in range(2):
         for _ in range(10):
             assert stage.ask("a", "d", 700, 120).state == "refused"

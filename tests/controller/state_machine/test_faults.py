@@ -7,8 +7,8 @@ from duecast.model.chunks import span
 from duecast.model.errors import Invalid, Unavailable
 from duecast.model.orders import rate_at
 from duecast.model.units import as_datetime
-from duecast.planner.causes import CROWDED_OUT
-from duecast.planner.plans import NO_PLAN
+from duecast.planner.repair.causes import CROWDED_OUT
+from duecast.planner.timetable.plans import NO_PLAN
 from tests.controller.state_machine.stage import CALLER, RATE_BPS, START_S, Stage
 
 

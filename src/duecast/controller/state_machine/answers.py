@@ -15,11 +15,11 @@ from duecast.model.api import Claim, Offer, Proof, Refusal
 from duecast.model.dataset import Dataset
 from duecast.model.settings import Policy
 from duecast.model.units import as_datetime, format_size, format_time
-from duecast.planner.admission import ASAP, OFFER, admit, earliest, most_destinations
-from duecast.planner.cuts import Cut, CutProof, narrow_cuts
-from duecast.planner.planner import Planner
-from duecast.planner.plans import NO_PLAN, Plan, Promise
-from duecast.planner.policies import objection
+from duecast.planner.admission.cuts import Cut, CutProof, narrow_cuts
+from duecast.planner.admission.decide import ASAP, OFFER, admit, earliest, most_destinations
+from duecast.planner.admission.policies import objection
+from duecast.planner.state import Planner
+from duecast.planner.timetable.plans import NO_PLAN, Plan, Promise
 
 MOST_OFFERS = 256
 """Remembered with their plans, since a search need not find the same plan twice."""

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from duecast.controller.state_machine.records import Outbox, saved_in
 from duecast.model.orders import Rates, rate_at
 from duecast.model.units import format_rate
-from duecast.planner.planner import Planner
+from duecast.planner.state import Planner
 
 DAY_S = 86400
 SURE_LOSS = 0.85

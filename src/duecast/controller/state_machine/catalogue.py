@@ -10,7 +10,7 @@ from duecast.model.api import Caller, DatasetView
 from duecast.model.dataset import Dataset
 from duecast.model.errors import Conflict, Invalid, NotFound
 from duecast.model.units import format_size
-from duecast.planner.planner import Planner
+from duecast.planner.state import Planner
 
 SHORTEST_ID = 6
 

@@ -28,7 +28,7 @@ from duecast.model.orders import Inventory, Orders
 from duecast.model.settings import Settings
 from duecast.model.topology import Topology
 from duecast.model.units import as_datetime, format_time
-from duecast.planner.planner import Planner
+from duecast.planner.state import Planner
 
 LONG_REPAIR_S = 4.0
 """A newcomer cannot wait for a repair that has taken this long. It gets the rounds that the repair cannot use."""

@@ -6,11 +6,11 @@ from duecast.controller.state_machine.capacity import DAY_S, Capacity, Declarati
 from duecast.model.api import CapacityAnswer, CapacityChange
 from duecast.model.errors import Invalid
 from duecast.model.units import as_datetime, format_rate, format_time
-from duecast.planner.planner import Planner
-from duecast.planner.plans import Promise
-from duecast.planner.rations import Ration
-from duecast.planner.repair import MILDEST, Means, crossing, is_overbooked, overbooked_cells, try_to_mend
-from duecast.planner.timetable import Limit
+from duecast.planner.budget import Ration
+from duecast.planner.repair.replan import MILDEST, Means, crossing, is_overbooked, overbooked_cells, try_to_mend
+from duecast.planner.state import Planner
+from duecast.planner.timetable.plans import Promise
+from duecast.planner.timetable.table import Limit
 
 MOST_DECLARATIONS = 64
 """In force for one link."""

@@ -11,9 +11,9 @@ from collections.abc import Mapping
 from msgspec import Struct
 
 from duecast.controller.state_machine.records import Outbox, RequestRecord, saved_in
-from duecast.planner.planner import Planner
-from duecast.planner.plans import Promise
-from duecast.planner.repair import crossing, is_hopeless
+from duecast.planner.repair.replan import crossing, is_hopeless
+from duecast.planner.state import Planner
+from duecast.planner.timetable.plans import Promise
 
 DOUBT_SLOTS = 2
 """A silence that lasts longer is taken to stay. So this is also the most notice that a true warning can lose."""

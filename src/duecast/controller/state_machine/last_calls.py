@@ -12,8 +12,8 @@ from collections.abc import Iterator
 
 from duecast.controller.state_machine.records import RequestRecord
 from duecast.controller.state_machine.sites import Sites
-from duecast.planner.planner import Planner
-from duecast.planner.plans import Promise
+from duecast.planner.state import Planner
+from duecast.planner.timetable.plans import Promise
 
 MOST_EARLY = 0.8
 """Of `last_call_s`. Even an early call comes after the last booking has ended, and its chunks have been reported."""

@@ -10,7 +10,7 @@ from duecast.controller.state_machine.sites import Sites
 from duecast.model.api import LinkView
 from duecast.model.orders import rate_at
 from duecast.model.units import format_rate
-from duecast.planner.planner import Planner
+from duecast.planner.state import Planner
 
 
 class _Wait(NamedTuple):

@@ -12,10 +12,10 @@ import numpy as np
 from duecast.controller.state_machine.records import RequestRecord
 from duecast.controller.state_machine.sites import Sites
 from duecast.model.chunks import Chunks
-from duecast.planner.causes import fault_at
+from duecast.planner.graph.steiner import FAR, hops_from
 from duecast.planner.kernel import Bools, Floats, Ints
-from duecast.planner.planner import Planner
-from duecast.planner.steiner import FAR, hops_from
+from duecast.planner.repair.causes import fault_at
+from duecast.planner.state import Planner
 
 NO_OTHER_COPY = ", and no other site is known to hold them"
 MOST_NAMED = 3

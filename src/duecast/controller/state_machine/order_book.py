@@ -8,9 +8,9 @@ from duecast.controller.state_machine.capacity import Capacity
 from duecast.controller.state_machine.sites import Sites
 from duecast.model.dataset import Dataset
 from duecast.model.orders import Duty, Fetch, Orders, Pull
-from duecast.planner.filling import Fill
-from duecast.planner.planner import Planner
-from duecast.planner.plans import Promise
+from duecast.planner.backfill.fetches import Fill
+from duecast.planner.state import Planner
+from duecast.planner.timetable.plans import Promise
 
 WAIT_FOR_EACH_DUTY_S = 0.005
 

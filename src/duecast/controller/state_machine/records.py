@@ -15,8 +15,8 @@ from duecast.model.errors import Invalid
 from duecast.model.events import Event, Kind
 from duecast.model.settings import Settings
 from duecast.model.units import format_size
-from duecast.planner.backbone import Backbone
-from duecast.planner.plans import LINK, ROUND, Plan, Promise
+from duecast.planner.graph.backbone import Backbone
+from duecast.planner.timetable.plans import LINK, ROUND, Plan, Promise
 
 FORMAT = 1
 MOST_EVENTS = 100_000

@@ -7,12 +7,12 @@ from duecast.controller.state_machine.capacity import Capacity
 from duecast.controller.state_machine.order_book import OrderBook
 from duecast.controller.state_machine.requests import Requests
 from duecast.controller.state_machine.sites import Sites
-from duecast.planner.checker import totals_problem
-from duecast.planner.filling import fill
-from duecast.planner.improving import improve
-from duecast.planner.planner import Planner
-from duecast.planner.repair import find_damaged, is_hopeless, release, repair, still_promised
-from duecast.planner.spreading import is_quiet
+from duecast.planner.backfill.fetches import fill
+from duecast.planner.backfill.spreading import is_quiet
+from duecast.planner.repair.improving import improve
+from duecast.planner.repair.replan import find_damaged, is_hopeless, release, repair, still_promised
+from duecast.planner.state import Planner
+from duecast.planner.validation import totals_problem
 
 
 class Replanner:

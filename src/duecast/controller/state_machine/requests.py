@@ -13,9 +13,9 @@ from duecast.model.api import Refusal, RequestState
 from duecast.model.errors import Invalid
 from duecast.model.orders import Duty, Holding
 from duecast.model.units import format_duration
-from duecast.planner.planner import Planner
-from duecast.planner.plans import Promise
-from duecast.planner.repair import is_hopeless
+from duecast.planner.repair.replan import is_hopeless
+from duecast.planner.state import Planner
+from duecast.planner.timetable.plans import Promise
 
 MOST_ENDED = 100_000
 """Requests that are remembered after their end, however young."""

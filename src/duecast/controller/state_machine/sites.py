@@ -15,7 +15,7 @@ from duecast.model.api import SiteView
 from duecast.model.chunks import Chunks, from_runs, runs
 from duecast.model.orders import MOST_TROUBLES, Holding, Inventory, MoverState
 from duecast.model.topology import Site
-from duecast.planner.planner import Planner
+from duecast.planner.state import Planner
 
 TAKEOVER_S, LONGEST_TAKEOVER_S = 3.0, 5.0
 """How long a new leader waits for sites to report before it plans without them. Longer while they keep coming."""

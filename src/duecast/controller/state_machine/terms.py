@@ -7,7 +7,7 @@ from duecast.model.dataset import Dataset
 from duecast.model.errors import Invalid
 from duecast.model.topology import Topology
 from duecast.model.units import format_time
-from duecast.planner.planner import Planner
+from duecast.planner.state import Planner
 
 
 def check_source(topology: Topology, name: str, field: str) -> None:

@@ -9,9 +9,9 @@ from duecast.controller.state_machine.obstacles import in_hindsight
 from duecast.controller.state_machine.records import RequestRecord
 from duecast.model.api import DestinationState, DestinationView, Hop, RequestView, TimetableView
 from duecast.model.units import as_datetime, format_duration, format_time
-from duecast.planner.filling import Fill
-from duecast.planner.planner import Planner
-from duecast.planner.plans import LINK, ROUND, Promise
+from duecast.planner.backfill.fetches import Fill
+from duecast.planner.state import Planner
+from duecast.planner.timetable.plans import LINK, ROUND, Promise
 
 TIMETABLE_STEPS = 96
 TIMETABLE_SLOTS = 288

@@ -6,7 +6,7 @@ from duecast.model.dataset import Dataset
 from duecast.model.orders import Holding, Inventory
 from duecast.model.settings import Settings
 from duecast.model.topology import Link, Site, Topology
-from duecast.planner.improving import improve
+from duecast.planner.repair.improving import improve
 
 
 def warm_up() -> None:

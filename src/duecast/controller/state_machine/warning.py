@@ -10,10 +10,10 @@ from duecast.controller.state_machine.records import Outbox, RequestRecord
 from duecast.controller.state_machine.sites import Sites
 from duecast.controller.state_machine.unsaid import Unsaid
 from duecast.controller.state_machine.views import estimate_s
-from duecast.planner.causes import why_not_landed, with_a_fault
-from duecast.planner.planner import Planner
-from duecast.planner.plans import Promise
-from duecast.planner.repair import Outcome
+from duecast.planner.repair.causes import why_not_landed, with_a_fault
+from duecast.planner.repair.replan import Outcome
+from duecast.planner.state import Planner
+from duecast.planner.timetable.plans import Promise
 
 
 class Warnings:

@@ -1,0 +1,1 @@
+"""Deciding whether a request can be promised, and explaining a refusal."""

@@ -1,0 +1,1 @@
+"""Using capacity that no booking needs in the coming slot."""

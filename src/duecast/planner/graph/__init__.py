@@ -1,0 +1,1 @@
+"""The backbone as arrays, and graph algorithms that know nothing of time: Steiner trees and maximum flows."""

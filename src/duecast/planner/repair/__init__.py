@@ -1,0 +1,1 @@
+"""Bringing plans back in line after progress and failures."""

@@ -1,0 +1,198 @@
+"""Finding bookings for some chunks: cut them into stripes, and give each the cheapest tree at the prices of the moment.
+
+A link's price rises as it fills, so a large copy spreads over several trees and a small one avoids scarce links.
+Prices alone do not see that a cut is about to run out, and the first stripes may cross it twice. So a search that
+comes close starts again, with finer stripes and a toll on the links that stopped it.
+"""
+
+from dataclasses import dataclass
+from typing import NamedTuple
+
+import numpy as np
+
+from duecast.model.chunks import Chunks
+from duecast.planner.budget import Allowance
+from duecast.planner.graph.backbone import Backbone
+from duecast.planner.graph.flows import short_site
+from duecast.planner.graph.steiner import hops_from, steiner_tree
+from duecast.planner.kernel import Bools, Floats, Ints, kernel
+from duecast.planner.routing.prices import Prices
+from duecast.planner.routing.stripes import book_late, carry, numbered, parents_in, room_on
+from duecast.planner.timetable.plans import Holdings, as_flags
+from duecast.planner.timetable.table import Timetable, Window, earliness, free_bytes
+
+
+class Effort(NamedTuple):
+    attempts: int
+    trees: int
+    """The most in one attempt, for a group of chunks that the same sites hold."""
+    bite: float
+    """A stripe takes at most one part in this many of what its tree can carry, so that prices follow ..."""
+    stripes: int
+    """... but need not be smaller than one part in this many of its group. This doubles with each attempt."""
+    polish: bool = True
+    """Without it a tree is found three times as fast, and is a little dearer."""
+
+
+QUICK = Effort(attempts=1, trees=16, bite=3, stripes=12)
+ROUGH = Effort(attempts=1, trees=40, bite=1.5, stripes=4, polish=False)
+THOROUGH = Effort(attempts=4, trees=100, bite=2, stripes=6)
+
+CLOSE = 0.6
+"""The share of the chunks that a second attempt must have placed to be worth another."""
+TOLL = 3.0
+"""The links that stopped an attempt cost this many times as much in the next."""
+POLISHING = 3
+"""The work of a polished tree, in unpolished ones."""
+PATIENCE = 4
+"""Trees in a row that may carry next to nothing before an attempt gives up."""
+DEPTH_SHARE = 4
+"""Each hop costs a round, so a tree's depth is kept to one part in this many of its window."""
+
+
+@dataclass(frozen=True)
+class Demand:
+    """Bring these chunks to these sites, from whoever holds them."""
+
+    chunks: Chunks
+    chunk_bytes: int
+    wanted: frozenset[int]
+    holdings: Holdings
+
+
+class Router:
+    """One search. What it finds is in the timetable while it runs, and is taken out again before it returns."""
+
+    def __init__(
+        self,
+        backbone: Backbone,
+        timetable: Timetable,
+        window: Window,
+        tolls: Floats,
+        prices: Prices,
+        effort: Effort,
+        allowance: Allowance,
+    ) -> None:
+        """`tolls` multiplies each link's price. Infinity closes the link."""
+        self._backbone, self._timetable, self._window, self._tolls = backbone, timetable, window, tolls
+        self._prices, self._effort, self._allowance = prices, effort, allowance
+        self.trees = self.placed = 0
+        """The trees that it has searched for, and the chunks that its last attempt placed."""
+        self.in_the_way: list[int] = []
+        self.stranded: frozenset[int] = frozenset()
+        """After a search that failed: the links that stopped it, and the wanted sites behind them."""
+
+    def route(self, demand: Demand) -> list[Ints] | None:
+        self._chunk_bytes = demand.chunk_bytes
+        groups = [
+            (chunks, holders, wanted)
+            for chunks, holders in by_holders(demand.chunks, demand.holdings)
+            if (wanted := demand.wanted - holders)
+        ]
+        free = free_bytes(self._window, np.arange(self._timetable.links), demand.chunk_bytes)
+        free[np.isinf(self._tolls)] = 0
+        for attempt in range(self._effort.attempts):
+            self._found: list[Ints] = []
+            self._free, self._stripes, self.placed = free.copy(), self._effort.stripes << attempt, 0
+            try:
+                if all(self._route_group(*group) for group in groups):
+                    return self._found
+            finally:
+                for bookings in self._found:
+                    self._timetable.add(bookings, -demand.chunk_bytes)
+            far_off = self.placed < (CLOSE * demand.chunks.bit_count() if attempt else 1)
+            if far_off or not self._allowance.lasts or self.trees > 2 * self._effort.trees:
+                break
+            self._tolls[self.in_the_way] *= TOLL
+        return None
+
+    def _route_group(self, group: Chunks, sources: frozenset[int], sinks: frozenset[int]) -> bool:
+        """The first stripes get the latest rounds, so they take the last chunks: chunks then travel in order."""
+        chunks = np.flatnonzero(as_flags([group], group.bit_length())[0])
+        holders, wanted = self._backbone.mask(sources), self._backbone.mask(sinks)
+        graph, left, smallest = self._backbone.graph, len(chunks), -(-len(chunks) // self._stripes)
+        detours, failures, hindrances = np.ones(len(self._free)), 0, set()
+        early = earliness(self._window, np.arange(len(self._free)), self._chunk_bytes, 2 * smallest)
+        for trees in range(self._effort.trees):
+            if (trees or not self._found) and self._is_cut_off(holders, wanted, left, thorough=trees > 0):
+                return False
+            tree = self._cheapest_tree(
+                holders, wanted, detours * (1 + self._prices.for_earliness * early), shallow=failures > PATIENCE // 2
+            )
+            if not len(tree):
+                return False
+            room, parents = room_on(self._window, tree, self._chunk_bytes), parents_in(graph, tree)
+            most, narrowest = carry(room, parents)
+            if count := min(left, most, max(smallest, int(most // self._effort.bite))):
+                self._book(
+                    tree, numbered(book_late(room, tree, parents, self._window.first, left - count, left), chunks)
+                )
+                early[tree] = earliness(self._window, tree, self._chunk_bytes, 2 * smallest)
+                left, failures, self.placed = left - count, 0, self.placed + count
+            if not left:
+                return True
+            if count == most:
+                detours[tree[narrowest]] *= 4
+                hindrances.add(int(tree[narrowest]))
+                failures += count * 50 < left
+            if failures > PATIENCE:
+                break
+        behind = graph.head[tree[_subtree(parents, narrowest)]]
+        self.in_the_way, self.stranded = sorted(hindrances), frozenset(behind[wanted[behind]].tolist())
+        return False
+
+    def _is_cut_off(self, holders: Bools, wanted: Bools, chunks: int, *, thorough: bool) -> bool:
+        """Whether some cut has too little room left, even with no regard to time. It saves a long search."""
+        inside = short_site(self._backbone.graph, self._free, holders, wanted, chunks * self._chunk_bytes, thorough)
+        if cut_off := bool(inside.any()):
+            self.in_the_way, self.stranded = self._backbone.links_entering(inside).tolist(), _members(inside & wanted)
+        return cut_off
+
+    def _cheapest_tree(self, holders: Bools, wanted: Bools, detours: Floats, *, shallow: bool) -> Ints:
+        graph, rounds = self._backbone.graph, self._window.end - self._window.first
+        prices = _prices(self._free, self._tolls, detours, self._prices.steepness)
+        hops = hops_from(graph, prices, holders)
+        least = int(hops[wanted].max())
+        if least > rounds or not self._allowance.lasts:
+            self.in_the_way, self.stranded = [], _members(wanted & (hops > rounds))
+            return np.empty(0, np.int64)
+        self.trees += 1
+        self._allowance.spend(len(prices) * (POLISHING if self._effort.polish else 1))
+        depth = least if shallow else min(rounds, max(least + 1, int(rounds // DEPTH_SHARE)))
+        return steiner_tree(graph, prices, holders, wanted, depth, self._effort.polish)
+
+    def _book(self, tree: Ints, bookings: Ints) -> None:
+        self._found.append(bookings)
+        self._timetable.add(bookings, self._chunk_bytes)
+        self._free[tree] = free_bytes(self._window, tree, self._chunk_bytes)
+
+
+def by_holders(chunks: Chunks, holdings: Holdings) -> list[tuple[Chunks, frozenset[int]]]:
+    """Split chunks into groups that the same sites hold. The scarcest come first, while there is most room."""
+    groups: list[tuple[Chunks, frozenset[int]]] = [(chunks, frozenset())] if chunks else []
+    for site, held in sorted(holdings.items()):
+        if held & chunks:
+            halves = (((part & held, holders | {site}), (part & ~held, holders)) for part, holders in groups)
+            groups = [half for both in halves for half in both if half[0]]
+    return sorted(groups, key=lambda group: len(group[1]))
+
+
+def _members(sites: Bools) -> frozenset[int]:
+    return frozenset(np.flatnonzero(sites).tolist())
+
+
+def _subtree(parents: Ints, top: int) -> list[int]:
+    below = {top}
+    for position, parent in enumerate(parents.tolist()):
+        if parent in below:
+            below.add(position)
+    return list(below)
+
+
+@kernel
+def _prices(free: Ints, tolls: Floats, detours: Floats, steepness: float) -> Floats:
+    prices, most = np.full(len(free), np.inf), free.max()
+    for link in range(len(free)):
+        if free[link] > 0:
+            prices[link] = tolls[link] * detours[link] * (most / free[link]) ** steepness
+    return prices

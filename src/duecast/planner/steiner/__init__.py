@@ -1,6 +1,0 @@
-"""Cheap directed Steiner trees of bounded depth. journal/trees.md compares the methods that were tried."""
-
-from duecast.planner.steiner.graph import FAR, Graph, hops_from, make_graph
-from duecast.planner.steiner.solve import steiner_tree
-
-__all__ = ["FAR", "Graph", "hops_from", "make_graph", "steiner_tree"]
