@@ -20,9 +20,10 @@ from duecast.config import Cluster, load_cluster
 from duecast.lab.delay import carry_late
 from duecast.lab.doors import serve_doors
 from duecast.lab.layout import Layout, Names
-from duecast.lab.namespaces import leave_host_network
+from duecast.lab.namespaces import leave_host_mounts, leave_host_network
 from duecast.lab.network import RIGHT_HARDWARE, WRONG_HARDWARE, Arc, Network
 from duecast.lab.processes import Child, run_daemon, skew_clock
+from duecast.lab.volumes import FileSystem, Volume, mount_store, unmount_store
 from duecast.ledger.member import run_member
 from duecast.model.topology import Link, Site, Topology
 from duecast.mover.daemon import run_mover
@@ -45,6 +46,7 @@ class Keeper:
         self._network: Network | None = None
         self._children: dict[str | Arc, Child] = {}
         self._leftovers: Path | None = None
+        self._mounted: list[str] = []
 
     def settle(self, layout: Layout, names: Names, leftovers: Path) -> None:
         self._layout, self._names, self._leftovers = layout, names, leftovers
@@ -72,6 +74,15 @@ class Keeper:
         for door in targets:
             door.close()
         return hosts, addresses
+
+    def mount_stores(self, volumes: dict[str, Volume]) -> dict[str, FileSystem]:
+        """Returns nothing if this user may not mount."""
+        try:
+            leave_host_mounts()
+        except PermissionError:
+            return {}
+        self._mounted = list(volumes)
+        return {site: mount_store(self._layout.store(site), volume) for site, volume in volumes.items()}
 
     def read_cluster_file(self) -> None:
         self._cluster = load_cluster(self._layout.daemons_file)
@@ -139,6 +150,8 @@ class Keeper:
             child.send(signal.SIGKILL)
         for child in self._children.values():
             child.wait()
+        for site in self._mounted:
+            unmount_store(self._layout.store(site))
         if self._leftovers:
             shutil.rmtree(self._leftovers, ignore_errors=True)
 

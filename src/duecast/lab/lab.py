@@ -15,6 +15,7 @@ from duecast.lab.keeper import Keeper
 from duecast.lab.layout import PEER_PORT, Blueprint, Layout, free_addresses, name_daemons
 from duecast.lab.links import Links
 from duecast.lab.remote import LabError, RemoteKeeper
+from duecast.lab.volumes import Volume
 from duecast.model.errors import Invalid, Unavailable
 from duecast.model.settings import Settings
 from duecast.model.topology import Topology
@@ -38,14 +39,19 @@ class Lab:
         members: int = 3,
         space_bytes: Mapping[str, int] | None = None,
         movers: Mapping[str, int] = {},
+        volumes: Mapping[str, Volume] = {},
+        tenants: Collection[str] = (),
     ) -> None:
         """In a `folder` that is given, the logs and the movers' records outlive the lab. The disks never do.
 
         `movers` has their number at the sites that have several. Those of site `a` are `a`, `a.2`, `a.3` and so on.
+        A site in `volumes` has its store on a file system of that size, or is only told to use no more space where
+        nothing can be mounted. Its disk cannot be emptied or rolled back. Each of `tenants` has a submitter's token.
         """
         self.topology, self.settings = topology, settings
         self.names = name_daemons(topology, controllers, members, movers)
         self.tokens: dict[Role, str] = {role: secrets.token_hex(16) for role in get_args(Role)}
+        self.tenant_tokens = {tenant: secrets.token_hex(16) for tenant in tenants}
         if folder and folder.exists() and any(folder.iterdir()):
             raise Invalid("folder", f"{folder} is not empty")
         with ExitStack() as self._ending:
@@ -58,7 +64,13 @@ class Lab:
             self.layout.create(self.names)
             self.why_not_shaped = self._keeper.ask(Keeper.why_not_shaped) if shaped else "as asked"
             """None if the kernel shapes the links. Otherwise the lab runs on loopback, with pacing alone."""
-            self._describe(Blueprint(self.layout, self.names, topology, settings, self.tokens, space_bytes or {}))
+            self.file_systems = self._keeper.ask(Keeper.mount_stores, dict(volumes)) if volumes else {}
+            """The kind of each volume that could be mounted."""
+            space = {site: volume.size_bytes for site, volume in volumes.items() if site not in self.file_systems}
+            space |= space_bytes or {}
+            self._describe(
+                Blueprint(self.layout, self.names, topology, settings, self.tokens, space, self.tenant_tokens)
+            )
             self.cluster = load_cluster(self.layout.cluster_file)
             self.daemons = Daemons(self._keeper, self.layout, self.names)
             self.links = Links(self._keeper, topology, self.names)

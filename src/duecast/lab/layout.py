@@ -126,6 +126,7 @@ class Blueprint(NamedTuple):
     settings: Settings
     tokens: Mapping[config.Role, str]
     space_bytes: Mapping[str, int]
+    tenant_tokens: Mapping[str, str] = {}
 
     def write(self, path: Path, addresses: Mapping[str, str], peer_addresses: Mapping[str, str]) -> None:
         members = tuple(
@@ -137,13 +138,17 @@ class Blueprint(NamedTuple):
             ledger=config.LedgerEntry(members),
             sites=tuple(self._site(site, addresses) for site in self.topology.sites),
             links=tuple(config.LinkEntry(link.a, link.b, f"{link.rate_bps}bps") for link in self.topology.links),
-            tokens=tuple(
-                config.TokenEntry(role, role, config.token_hash(token)) for role, token in self.tokens.items()
-            ),
+            tokens=tuple(self._tokens()),
             settings=self._settings(),
             policy=self._policy(),
         )
         path.write_text(tomli_w.dumps(msgspec.to_builtins(file)))
+
+    def _tokens(self) -> Iterator[config.TokenEntry]:
+        for role, token in self.tokens.items():
+            yield config.TokenEntry(role, role, config.token_hash(token))
+        for tenant, token in self.tenant_tokens.items():
+            yield config.TokenEntry(tenant, "submitter", config.token_hash(token), tenant)
 
     def _site(self, site: Site, addresses: Mapping[str, str]) -> config.SiteEntry:
         return config.SiteEntry(

@@ -7,11 +7,12 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
-_NEW_USER, _NEW_NETWORK = 0x10000000, 0x40000000
+_NEW_MOUNTS, _NEW_USER, _NEW_NETWORK = 0x20000, 0x10000000, 0x40000000
+_RECURSIVELY_PRIVATE, _DETACH = 0x4000 | 0x40000, 2
 _SET_PARENT_DEATH_SIGNAL = 1
 
 
-def _call(name: str, *arguments: int) -> None:
+def _call(name: str, *arguments: int | bytes | None) -> None:
     if getattr(ctypes.CDLL(None, use_errno=True), name)(*arguments):
         code = ctypes.get_errno()
         raise OSError(code, f"{name}: {os.strerror(code)}")
@@ -23,11 +24,30 @@ def die_with_parent() -> None:
 
 def leave_host_network() -> None:
     """Move this process, which must have one thread, for good to an empty network that it may configure."""
+    _unshare(_NEW_NETWORK)
+
+
+def leave_host_mounts() -> None:
+    """What this process mounts from now on is seen only by it and its new children, and goes when they do."""
+    _unshare(_NEW_MOUNTS)
+    _call("mount", None, b"/", None, _RECURSIVELY_PRIVATE, None)
+
+
+def mount_tmpfs(folder: Path, options: str) -> None:
+    """The `mount` command cannot be used, since a new program loses the rights that a user namespace gave."""
+    _call("mount", b"tmpfs", os.fsencode(folder), b"tmpfs", 0, options.encode())
+
+
+def unmount(folder: Path) -> None:
+    _call("umount2", os.fsencode(folder), _DETACH)
+
+
+def _unshare(kind: int) -> None:
     try:
-        _call("unshare", _NEW_NETWORK)
+        _call("unshare", kind)
     except PermissionError:
         user, group = os.geteuid(), os.getegid()
-        _call("unshare", _NEW_USER | _NEW_NETWORK)
+        _call("unshare", _NEW_USER | kind)
         for name, text in ("setgroups", "deny"), ("uid_map", f"{user} {user} 1"), ("gid_map", f"{group} {group} 1"):
             Path("/proc/self", name).write_text(text)
 
