@@ -3,13 +3,13 @@ from itertools import product
 
 import numpy as np
 import pytest
+
+from bench.exact_tree import cheapest_cost
+from duecast.planner.graph.steiner import FAR, Graph, hops_from, make_graph, steiner_tree
 from duecast.planner.graph.steiner.ascent import dual_ascent, earliest_paid
 from duecast.planner.graph.steiner.forest import Task, plant, survey
 from duecast.planner.graph.steiner.graph import pop, push
 from duecast.planner.graph.steiner.search import complete, make_labels, reconnect
-
-from bench.exact_tree import cheapest_cost
-from duecast.planner.graph.steiner import FAR, Graph, hops_from, make_graph, steiner_tree
 from duecast.planner.kernel import Bools, Floats, Ints
 
 Case = tuple[Graph, Floats, Bools, Bools, int]
