@@ -9,6 +9,7 @@ from msgspec import Meta, Struct
 
 from duecast.model.chunks import MAX_CHUNKS
 from duecast.model.dataset import Dataset, Name
+from duecast.model.resources import Space, Speeds
 
 ChunkNumber = Annotated[int, Meta(ge=0, le=MAX_CHUNKS)]
 Count = Annotated[int, Meta(ge=0, le=2**62)]
@@ -58,6 +59,8 @@ class Duty(Struct, frozen=True, gc=False):
     dataset: Dataset
     promises: tuple[tuple[str, float], ...] = ()
     """(request, promised_s) for each request that names this site. If there is any, land the dataset."""
+    booked: bool = True
+    """False if every one of them has been given up here. Its local work then goes after all that is booked."""
 
 
 class Orders(Struct, frozen=True):
@@ -90,6 +93,11 @@ class Holding(Struct, frozen=True, array_like=True, gc=False):
     """When it landed, if the mover knows. A report that an outage delayed then does not make the copy look late."""
     checked_for: tuple[str, ...] = ()
     """The requests that this completes: the tree was put in place, or found intact, after the mover heard of them."""
+    allocated: Space | None = None
+    """What its chunks, metadata and half-built tree take of the disk, but not a tree that has landed.
+
+    The free space in the same inventory must already lack all of this. If None, the verified chunks are counted.
+    """
 
 
 class MoverState(Struct, frozen=True):
@@ -125,3 +133,9 @@ class Inventory(Struct, frozen=True):
     """Empty if the site has only one."""
     first_trouble: Count | None = None
     """Its number within the boot. They are repeated until orders confirm them, but an older mover sends each once."""
+    free_inodes: Count | None = None
+    """None if the file system has no fixed number."""
+    block_bytes: Annotated[int, Meta(ge=1, le=2**30)] = 4096
+    """The unit in which the store's file system allocates."""
+    speeds: Speeds = Speeds()
+    """The latest measurements, with no slack taken off. Repeated in every inventory."""

@@ -6,6 +6,7 @@ from collections import Counter
 from msgspec import Struct
 
 from duecast.model.errors import Invalid
+from duecast.model.resources import Speeds
 
 NAME_PATTERN = r"[A-Za-z0-9][A-Za-z0-9_.-]{0,62}"
 
@@ -33,6 +34,8 @@ class Site(Struct, frozen=True):
     """Names that stand for several destinations at once, such as `europe`."""
     upload: Upload | None = None
     """None if its replicas are directories."""
+    speeds: Speeds = Speeds()
+    """As declared. Promises count on the lower of these and what the site's mover has measured."""
 
 
 class Link(Struct, frozen=True):
