@@ -138,4 +138,4 @@ class Inventory(Struct, frozen=True):
     block_bytes: Annotated[int, Meta(ge=1, le=2**30)] = 4096
     """The unit in which the store's file system allocates."""
     speeds: Speeds = Speeds()
-    """The latest measurements, with no slack taken off. Repeated in every inventory."""
+    """What the mover is sure of: its latest measurements, less a margin. Repeated in every inventory."""
