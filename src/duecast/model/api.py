@@ -5,6 +5,7 @@ from typing import Annotated, Literal
 
 from msgspec import Meta, Struct
 
+from duecast.model.causes import Cause
 from duecast.model.dataset import Dataset, Name, Size
 from duecast.model.orders import MoverState
 
@@ -103,6 +104,8 @@ class DestinationView(Struct, frozen=True):
     fed_by: tuple[str, ...] = ()
     detail: str = ""
     """Why it waits, or why it will miss."""
+    cause: Cause | None = None
+    """The facts behind `detail`, if it is at risk, will miss, or was late."""
 
 
 class Hop(Struct, frozen=True):

@@ -4,6 +4,8 @@ from typing import Literal
 
 from msgspec import Struct
 
+from duecast.model.causes import Cause
+
 Kind = Literal[
     "published",
     "accepted",
@@ -38,3 +40,5 @@ class Event(Struct, frozen=True, omit_defaults=True, gc=False):
     link: tuple[str, str] | None = None
     who: str | None = None
     estimate_s: float | None = None
+    cause: Cause | None = None
+    """For `will_miss`, `at_risk`, `repaired` and `complete_late`: the facts that `detail` puts into words."""

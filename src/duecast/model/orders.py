@@ -7,6 +7,7 @@ from typing import Annotated, Literal, TypeAlias
 
 from msgspec import Meta, Struct
 
+from duecast.model.causes import SiteFailure
 from duecast.model.chunks import MAX_CHUNKS
 from duecast.model.dataset import Dataset, Name
 from duecast.model.resources import Space, Speeds
@@ -19,6 +20,8 @@ KNOCK, INVITATION = "knock", "report"
 
 MOST_TROUBLES = 10
 """In one inventory."""
+MAX_FAILURES = 16
+"""The most failures that one inventory reports."""
 
 Rates: TypeAlias = tuple[tuple[float, int], ...]
 """A link's declared rate over time, as (since_s, rate_bps) steps in order. The first step is in force already."""
@@ -139,3 +142,5 @@ class Inventory(Struct, frozen=True):
     """The unit in which the store's file system allocates."""
     speeds: Speeds = Speeds()
     """What the mover is sure of: its latest measurements, less a margin. Repeated in every inventory."""
+    failures: Annotated[tuple[SiteFailure, ...], Meta(max_length=MAX_FAILURES)] = ()
+    """What is broken at the site, or was a moment ago. Every inventory repeats them, so a new leader knows too."""
