@@ -41,6 +41,7 @@ Simulated, seed 1, in on-time destination-PB:
 | [replan-in-steps.md](replan-in-steps.md) | A replan that never makes a request wait |
 | [controller-turns.md](controller-turns.md) | Sharing the leader's one thread |
 | [controller-failover.md](controller-failover.md) | An answer within 10 s, across a failover |
+| [unacknowledged.md](unacknowledged.md) | When a successor may turn a saved yes into a no |
 | [starved-leader.md](starved-leader.md) | A leader that is short of CPU, and what made that worse |
 | [thousand.md](thousand.md) | 1,000 movers and 2,000 active requests on one machine; how the leader's load grows |
 | [controller-clock.md](controller-clock.md) | Whose clock a promise is on |

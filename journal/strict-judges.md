@@ -44,7 +44,7 @@ and lose its movers before the orders left. It now answers once an end of the li
 not know that, so it released neither the answer nor the orders. Nobody led for 16 s, of the 18 that the request had. One destination was
 6 s late with no capacity lost, and blamed on a link; another was warned for nothing; and the retry got its yes after the promised finish. A
 successor could not turn it into a no, since the ledger looked the same when the yes did get out. Ordering before the commit would move bytes
-without a yes. So a yes that is booked within the orders' reach now takes two commits (`controller/core/unsaid.py`): the first marks it
+without a yes. So a yes that is booked within the orders' reach now takes two commits (`controller/state_machine/unacknowledged.py`): the first marks it
 as unsaid, its orders go out, and it is said after the next group commit has removed the mark. A successor that finds the mark holds
 every call back until its first repair, and then lets the yes stand or rewrites it as a no. That alone was not enough:
 
@@ -55,13 +55,13 @@ every call back until its first repair, and then lets the yes stand or rewrites 
 - The successor can fail in the same way, so a yes that stands takes two commits again.
 - An older version would say the yes and leave the mark. So the mark counts only if no event has been saved since.
 
-What remains: chunks may have moved for such a no, and a destination that has the orders and is cut off may land it. News that shares
+What remained until [the rule was changed](unacknowledged.md): chunks may have moved for such a no, and a destination that has the orders and is cut off may land it. News that shares
 a commit with such a yes waits for one more, which the early last call allows for.
 
 The cost, with three members on one busy machine: a yes that is due soon took 12.6 ms at the median, and one beyond the orders' reach
 9.8 ms (60 each, in turn). `bench.burst`, once before and once after, had a median of 10 ms both times, a p99 of 42 and 49 ms, and filled
 at 373 and 367 a second; how many of its requests are due soon was not counted. In 1,000 seeded trials, all clean, a successor found
-62 unsaid yeses and refused 2. The blackout runs refused none, so the proof with real processes is `tests/controller/test_unsaid.py`.
+62 unsaid yeses and refused 2. The blackout runs refused none, so the proof with real processes is `tests/controller/test_unacknowledged.py`.
 
 **Twice the evidence was wrong,** both times on `rehearsal` with seed 2:
 

@@ -39,23 +39,19 @@ async def serving(stage: Stage) -> AsyncIterator[Callable[..., asyncio.Task[byte
             loop.cancel()
 
 
-async def test_only_calls_that_could_show_an_inherited_yes_wait_for_its_decision() -> None:
+async def test_no_other_call_waits_for_the_decision_on_an_inherited_yes() -> None:
     stage = Stage("a-b a-c")
     older, dataset = stage.promise("a", "b", 10, 4000), stage.publish("a", 10)
-    submission = Submission(dataset=dataset.id, destinations=("b",), within_s=120)
-    unsaid = stage.core.submit(submission, "key", CALLER, stage.now_s)
+    submission = Submission(dataset=dataset.id, destinations=("c",), within_s=120)
+    unacknowledged = stage.core.submit(submission, "key", CALLER, stage.now_s)
     stage.save()
     stage.silent = {"c"}
     stage.fail_over()
     async with serving(stage) as call:
-        held = [call("events", EventFilter()), call("list_requests", RequestFilter())]
-        await asyncio.gather(call("status"), call("list_datasets"), call("get_request", id=older.id))
-        held.append(call("get_request", id=unsaid.id))
-        await asyncio.wait(held, timeout=0.1)
-        assert stage.core.undecided
-        assert not any(each.done() for each in held)
-        stage.wait(5)
-        await asyncio.gather(call("status"), *held)
+        calls = call("events", EventFilter()), call("list_requests", RequestFilter()), call("get_request", id=older.id)
+        for answer in await asyncio.gather(*calls):
+            assert older.id.encode() in answer
+            assert unacknowledged.id.encode() not in answer
 
 
 async def test_who_follows_the_events_does_not_wait_behind_the_other_calls_of_its_token() -> None:

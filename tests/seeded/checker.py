@@ -67,6 +67,9 @@ class Checker:
         self._orders: dict[str, Orders] = {}
         self._told: dict[str, set[str]] = {}
         """For each site, the promises in any orders that its mover has had since it started, or found on its disk."""
+        self._ordered: set[str] = set()
+        """The requests that any mover has ever had orders for."""
+        self._refused: set[str] = set()
         self._reached_s: dict[str, float] = {}
         """A leader has had the time to tell that mover of every promise given by then."""
 
@@ -120,6 +123,10 @@ class Checker:
         at_s = event.at_s - EPOCH_S
         if event.kind == "accepted":
             self._known[request] = [each for each in self.outages.all if each.known_s < at_s < each.end_s]
+        elif event.kind == "refused":
+            self._refused.add(request)
+            self.require(request not in self._ordered, "a refused request has moved nothing", request)
+            self._world.counts["saved yes refused"] += "leader failed" in event.detail
         elif event.kind in ("site_down", "site_up"):
             for outage in self.outages.at(site, at_s):
                 outage.known_s = at_s if event.kind == "site_down" and outage.start_s < at_s else math.inf
@@ -261,7 +268,9 @@ class Checker:
             newer = (orders.term, orders.version) > (before.term, before.version)
             self.require(newer, "old orders are ignored", f"{orders.site} went back to {orders.term, orders.version}")
         self._orders[orders.site] = orders
-        self._told[orders.site] |= _requests(orders)
+        self._told[orders.site] |= (requests := _requests(orders))
+        self._ordered |= requests
+        self.require(self._refused.isdisjoint(requests), "a refused request has moved nothing", orders.site)
 
     def drained(self, issued: Mapping[str, Orders], *, settled: bool) -> None:
         """Once the repairs are done, what is booked in any coming round must fit the rate in the same orders."""

@@ -109,11 +109,10 @@ class Leader(Process):
     def _answer(self) -> None:
         questions, self._questions = self._questions, []
         for question in questions:
-            held = self.core.undecided or (question.needs_room and not self.core.takes_newcomers(self.world.date_s))
+            held = question.needs_room and not self.core.takes_newcomers(self.world.date_s)
             if held and self.world.now_s < question.asked_s + timing.SETTLE_S:
                 self._questions.append(question)
                 continue
-            self.core.decide_inherited(self.world.date_s)
             self._replies.append(partial(question.reply, question.decide(self.core, self.world.date_s)))
 
     # The shell's one rule: drain, commit, and only then release.
@@ -146,15 +145,15 @@ class Leader(Process):
             self.world.tell("deposed", f"in term {self.term}")
             self.kill()
             return
-        releases: list[Action] = [*replies, partial(self._checker.published, output.events, self.core)]
-        due, self._held = (self._held, releases) if output.unsaid else (self._held + releases, [])
+        self._checker.published(output.events, self.core)
+        due, self._held = (self._held, replies) if output.unacknowledged else (self._held + replies, [])
         for release in due:
             release()
         for orders in output.orders.values():
             self.do(partial(self._send, orders))
-        self._committing = self._touched or output.unsaid
+        self._committing = self._touched or output.unacknowledged
         if self._committing:
-            self.after(0.0 if self._replies or output.unsaid else GATHER_S, self._commit)
+            self.after(0.0 if self._replies or output.unacknowledged else GATHER_S, self._commit)
 
     def _send(self, orders: Orders) -> None:
         """Even after it was deposed: a leader may freeze between looking at its lease and sending."""

@@ -141,7 +141,7 @@ class Simulation:
 
     def _commit(self) -> list[Event]:
         # A real shell drains again within a heartbeat, so orders that are held back for a moment go out here too.
-        changes, events, orders, unsaid = self.core.drain(self._now_s + self._settings.heartbeat_s)
+        changes, events, orders, unacknowledged = self.core.drain(self._now_s + self._settings.heartbeat_s)
         for key, value in changes.items():
             if value is None:
                 self._saved.pop(key, None)
@@ -150,7 +150,7 @@ class Simulation:
         for site, each in orders.items():
             if self._network.movers[site].up:
                 self._network.movers[site].orders = each
-        return events + self._commit() if unsaid else events
+        return events + self._commit() if unacknowledged else events
 
     def _tell(self, events: list[Event]) -> None:
         for event in events:

@@ -40,6 +40,7 @@ class Stage:
         self.orders: dict[str, Orders] = {}
         self.held: dict[str, dict[str, Holding]] = {name: {} for name in self.names}
         self.free_bytes = dict.fromkeys(self.names, 10**12)
+        self.boots = dict.fromkeys(self.names, "")
         self.silent: set[str] = set()
         self.checking: set[str] = set()
         """Sites that have not yet made sure of their replicas."""
@@ -58,7 +59,7 @@ class Stage:
             if (holding := held.get(duty.dataset.id)) and holding.landed:
                 held[duty.dataset.id] = replace(holding, checked_for=tuple(dict(duty.promises)))
         assert self.core.report(
-            Inventory(site, "", number, True, held, free_bytes, self.now_s, obeying, **extra), self.now_s
+            Inventory(site, self.boots[site], number, True, held, free_bytes, self.now_s, obeying, **extra), self.now_s
         )
 
     def wait(self, duration_s: float) -> None:
@@ -86,7 +87,7 @@ class Stage:
         output = self.save()
         self.events += output.events
         self.orders |= {site: each for site, each in output.orders.items() if site not in self.silent}
-        if output.unsaid:
+        if output.unacknowledged:
             self.commit()
 
     def publish(self, site: str, chunks: int, **extra: int) -> Dataset:

@@ -141,9 +141,7 @@ class _Api:
             snapshot = Snapshot(self._controller.clock.own_error_s())
             if leadership := self._controller.leadership:
                 with suppress(Unavailable):
-                    status = await leadership.decider.ask(
-                        token.name, lambda core, now_s: core.status(now_s), harmless=lambda _: True
-                    )
+                    status = await leadership.decider.ask(token.name, lambda core, now_s: core.status(now_s))
                     newest = leadership.commits.newest_event
                     lags = {hook.entry.name: max(0, newest - hook.delivered) for hook in leadership.webhooks}
                     snapshot = Snapshot(snapshot.clock_error_s, status, len(leadership.decider), lags)

@@ -45,7 +45,7 @@ class EventFilter(Struct, frozen=True, forbid_unknown_fields=True):
     since_s: Annotated[float, Meta(ge=0, le=10**11, description="Skip those before this Unix time.")] = 0
 
 
-def _decided(decide: Decision, *, needs_room: bool = False, harmless: bool = False) -> Handler:
+def _decided(decide: Decision, *, needs_room: bool = False) -> Handler:
     """The answer is encoded in the caller's own turn, which is then charged for it."""
 
     async def handle(leadership: Leadership, call: Call) -> bytes:
@@ -53,7 +53,6 @@ def _decided(decide: Decision, *, needs_room: bool = False, harmless: bool = Fal
             call.token.name,
             lambda core, now_s: msgspec.json.encode(decide(core, call, now_s)),
             needs_room=needs_room,
-            harmless=(lambda _: True) if harmless else None,
             same_as=call.same_as,
         )
 
@@ -112,9 +111,7 @@ async def _get_request(leadership: Leadership, call: Call) -> bytes:
         return None if core.last_call_is_put_off(call.path["id"]) else look(core, now_s)[0]
 
     async with _as_one_decision():
-        answer, promised_s = await leadership.decider.ask(
-            call.token.name, look, harmless=lambda core: core.can_show(call.path["id"])
-        )
+        answer, promised_s = await leadership.decider.ask(call.token.name, look)
         if leadership.clock.now_s() < promised_s - last_call_s:
             return answer
         while not (later := await leadership.decider.ask(call.token.name, look_again)):
@@ -136,9 +133,7 @@ async def _declare(leadership: Leadership, call: Call) -> bytes:
 
 
 async def _status(leadership: Leadership, call: Call) -> bytes:
-    named = _decided(
-        lambda core, _, now_s: msgspec.structs.replace(core.status(now_s), leader=leadership.name), harmless=True
-    )
+    named = _decided(lambda core, _, now_s: msgspec.structs.replace(core.status(now_s), leader=leadership.name))
     return await named(leadership, call)
 
 
@@ -203,12 +198,12 @@ OPERATIONS = (
     ),
     Operation(
         "list_datasets", "GET", "/v1/datasets", "viewer", "List the datasets and their replicas.",
-        _decided(lambda core, _call, _now_s: core.datasets(), harmless=True),
+        _decided(lambda core, _call, _now_s: core.datasets()),
         list[api.DatasetView],
     ),
     Operation(
         "get_dataset", "GET", "/v1/datasets/{dataset}", "viewer", "Show a dataset, by its name or its id.",
-        _decided(lambda core, call, _now_s: core.dataset(call.path["dataset"]), harmless=True),
+        _decided(lambda core, call, _now_s: core.dataset(call.path["dataset"])),
         api.DatasetView,
     ),
     Operation(
@@ -235,7 +230,7 @@ OPERATIONS = (
     ),
     Operation(
         "timetable", "GET", "/v1/timetable", "viewer", "Show how full each link is booked over time.",
-        _decided(lambda core, _call, now_s: core.timetable(now_s), harmless=True),
+        _decided(lambda core, _call, now_s: core.timetable(now_s)),
         api.TimetableView,
     ),
     Operation(

@@ -34,15 +34,11 @@ HURRY_S = 2.0
 REPLAN_TURN_S = 0.01
 """A step takes about 0.1 ms. With a breath after every few, a busy loop would stretch a replan fivefold."""
 
-Harmless = Callable[[Core], bool]
-"""Whether a question can be answered while an inherited yes is undecided: it changes nothing, and cannot show that."""
-
 
 @dataclass(eq=False)
 class _Turn:
     decide: Callable[[Core, float], object]
     needs_room: bool
-    harmless: Harmless | None
     asked_s: float = field(default_factory=time.monotonic)
     waiters: int = 0
     outcome: object = field(default_factory=lambda: Unavailable("the leader changed; the outcome is unknown"))
@@ -73,15 +69,15 @@ class Decider:
 
     async def ask(
         self, who: str, decide: Callable[[Core, float], T], *,
-        needs_room: bool = False, harmless: Harmless | None = None, same_as: Hashable = None,
+        needs_room: bool = False, same_as: Hashable = None,
     ) -> T:  # fmt: skip
         """What `decide` returned or raised, once all that it saw is saved. Equal `same_as` share one turn."""
         if self._closed:
             raise Unavailable("the leader is changing")
         key = object() if same_as is None else same_as
         if (turn := self._open.get(key)) is None:
-            turn = self._open[key] = _Turn(decide, needs_room, harmless)
-            self._queue.push((who, needs_room, harmless is None), turn)  # so that none waits behind one that is held
+            turn = self._open[key] = _Turn(decide, needs_room)
+            self._queue.push((who, needs_room), turn)  # so that none waits behind one that is held
             self._wake.set()
         turn.waiters += 1
         try:
@@ -120,7 +116,7 @@ class Decider:
     async def _take_turns(self, core: Core) -> None:
         rested_s, stint_s = time.monotonic(), BREATH_S
         while True:
-            ready = partial(_ready, core, core.takes_newcomers(self._clock.now_s()))
+            ready = partial(_ready, core.takes_newcomers(self._clock.now_s()))
             if (popped := self._queue.pop(ready)) is None:
                 self._wake.clear()
                 await self._wake.wait()
@@ -143,8 +139,6 @@ class Decider:
         if time.monotonic() - turn.asked_s > timing.QUEUE_S:
             _release(turn, Busy("this token asks more than its share of the controller can answer"))
             return
-        if _awaits_decision(core, turn):
-            core.decide_inherited(self._clock.now_s())
         began_s, hurried = time.monotonic(), turn.needs_room and behind * self._usual_s > HURRY_S
         try:
             with core.planner.hurrying(hurried):
@@ -207,12 +201,8 @@ async def _breathe(busy_s: float) -> float:
     return BREATH_S if caught_up else min(ended_s - began_s, 2 * LONG_BREATH_S)
 
 
-def _awaits_decision(core: Core, turn: _Turn) -> bool:
-    return core.undecided and not (turn.harmless and turn.harmless(core))
-
-
-def _ready(core: Core, room: bool, turn: _Turn | None) -> bool:
-    if turn is None or (not _awaits_decision(core, turn) and (room or not turn.needs_room)):
+def _ready(room: bool, turn: _Turn | None) -> bool:
+    if turn is None or room or not turn.needs_room:
         return True
     return time.monotonic() - turn.asked_s > timing.SETTLE_S
 

@@ -1,7 +1,7 @@
 """The shell's one rule: drain, commit, and only then release the answers, the events and the orders.
 
 One commit is under way at a time, and takes along whatever was decided during the one before (group commit).
-A yes that is due soon is said only after a second commit (see core/unsaid.py), which is simply the next one.
+A yes that is due soon is told only after a second commit (state_machine/unacknowledged.py): the next one.
 """
 
 import asyncio
@@ -10,7 +10,6 @@ import time
 from collections import deque
 from collections.abc import Callable, Mapping
 from contextlib import suppress
-from functools import partial
 from itertools import islice
 
 from duecast.controller import crash_points
@@ -35,7 +34,7 @@ class Commits:
         self._term, self._clock, self._metrics, self._send = term, clock, metrics, send
         self._releases: list[Callable[[], None]] = []
         self._held: list[Callable[[], None]] = []
-        """The releases of the last commit, if it left a yes unsaid."""
+        """The releases of the last commit, if it left a yes unacknowledged."""
         self._own_changes: dict[str, bytes | None] = {}
         self._touched, self._awaited, self._news = asyncio.Event(), asyncio.Event(), asyncio.Event()
         self._replanned = self._stopped = False
@@ -98,7 +97,8 @@ class Commits:
         output = core.drain(self._clock.now_s())
         self._releases, self._own_changes, self._replanned = [], {}, replanned and not output.orders
         ordering = replanned and bool(output.orders)
-        answering = any(event.kind == "accepted" for event in output.events)
+        accepting = not self._held and any(event.kind == "accepted" for event in output.events)
+        answering = output.unacknowledged or accepting
 
         _reach(("orders-planned", ordering), ("answer-decided", answering))
         if changes := output.changes | own_changes:
@@ -113,15 +113,15 @@ class Commits:
             await self._term.commit({})
 
         self._send(output.orders)
-        releases.append(partial(self._announce, output.events))
-        due, self._held = (self._held, releases) if output.unsaid else (self._held + releases, [])
+        self._announce(output.events)
+        due, self._held = (self._held, releases) if output.unacknowledged else (self._held + releases, [])
         for release in due:
             release()
-        if output.unsaid:
+        if output.unacknowledged:
             self._held_at_s = time.monotonic()
             self._awaited.set()
             self.touch()
-            await asyncio.sleep(0)  # the orders leave before the commit that vouches for them
+            await asyncio.sleep(0)  # the orders leave before the commit that acknowledges the yes
 
     def _announce(self, events: list[Event]) -> None:
         if events:

@@ -18,7 +18,7 @@ from duecast.controller.state_machine.replanning import Replanner
 from duecast.controller.state_machine.requests import Requests, age_rank
 from duecast.controller.state_machine.sites import Sites
 from duecast.controller.state_machine.terms import check_source, deadline_in, destinations_in
-from duecast.controller.state_machine.unsaid import Unsaid
+from duecast.controller.state_machine.unacknowledged import Unacknowledged
 from duecast.controller.state_machine.views import request_view, timetable_view
 from duecast.model import api
 from duecast.model.dataset import Dataset, chunk_bytes_for
@@ -27,7 +27,7 @@ from duecast.model.events import Event
 from duecast.model.orders import Inventory, Orders
 from duecast.model.settings import Settings
 from duecast.model.topology import Topology
-from duecast.model.units import as_datetime, format_time
+from duecast.model.units import as_datetime
 from duecast.planner.state import Planner
 
 LONG_REPAIR_S = 4.0
@@ -41,8 +41,8 @@ class Output(NamedTuple):
     """Save these first, all or none. None deletes a key."""
     events: list[Event]
     orders: dict[str, Orders]
-    unsaid: bool
-    """The orders go out, but the answers and the events wait until the next drain is saved too."""
+    unacknowledged: bool
+    """The orders go out, but the answers wait until the next drain is saved too."""
 
 
 class Core:
@@ -51,7 +51,6 @@ class Core:
     ) -> None:
         self._topology, self._outbox = topology, Outbox(saved)
         check_compatible(saved, settings, self._outbox)
-        self._unsaid = Unsaid(self._outbox, saved)
         self.planner = planner = Planner(topology, settings, now_s)
         self._number = planner.backbone.site
         self._sites = Sites(planner, self._outbox, saved, now_s)
@@ -60,7 +59,8 @@ class Core:
         self._links = Links(planner, self._sites, self._capacity, self._orders, self._outbox)
         self._catalogue = Catalogue(planner, self._sites, self._orders, self._outbox, saved)
         self._doubt = Doubt(planner, self._outbox, saved)
-        self._requests = Requests(planner, self._sites, self._orders, self._outbox, self._unsaid, self._doubt)
+        self._unacknowledged = Unacknowledged(planner, self._sites, self._orders, self._outbox, saved)
+        self._requests = Requests(planner, self._sites, self._orders, self._outbox, self._unacknowledged, self._doubt)
         self._warnings = self._requests.warnings
         self._replanner = Replanner(planner, self._sites, self._capacity, self._orders, self._requests)
         self._answers = Answers(planner, self._capacity, self._sites, self._requests.by_id)
@@ -82,23 +82,30 @@ class Core:
         if record := self._requests.by_key.get((caller.tenant, key)):
             if record.body != body:
                 raise Conflict(f"Idempotency-Key: {key!r} was used for {record.id}, which asked for something else")
-            return self.request(record.id, now_s)
+            return self._answer_again(record, now_s)
         published = self._catalogue.find(submission.dataset)
-        dataset, id_ = published.dataset, f"r{self._outbox.next_event:06}"
+        dataset, id_ = published.dataset, self._requests.next_id()
         names = destinations_in(submission, published.source, self._topology)
         ask = Ask(id_, dataset, frozenset(self._number[name] for name in names), deadline_in(submission, now_s))
         answer = self._answer(ask, caller, now_s, dry_run=False)
         record = RequestRecord(id_, key, body, caller, dataset, published.source, names, now_s, ask.deadline_s or now_s)
-        record.labels, asked, event = submission.labels, record.summary, self._outbox.next_event
+        record.labels = submission.labels
         if isinstance(answer, api.Refusal):
             record.state, record.refusal, record.ended_s = "refused", answer, now_s
-            self._outbox.tell(now_s, "refused", f"{asked}: {answer.reason}", request=id_, who=caller.name)
         else:
             record.promised_s, record.deadline_s = answer, ask.deadline_s or answer
-            self._outbox.tell(now_s, "accepted", f"{asked}, by {format_time(answer)}", request=id_, who=caller.name)
             self._replanner.note_promise()
-        self._requests.add(record, event)
+        self._requests.add(record, now_s)
         return self.request(id_, now_s)
+
+    def _answer_again(self, record: RequestRecord, now_s: float) -> api.RequestView:
+        """A retry may be the first that its caller hears of a yes, so it must not hide a miss that is due."""
+        if record.id in self._unacknowledged.inherited:
+            raise Unavailable("the leader has changed, and is asking the sites whether this copy has begun")
+        self._warnings.make_last_calls(now_s, 0.0)
+        if self.last_call_is_put_off(record.id):
+            raise Unavailable("the leader has changed, and is asking the sites whether this copy has landed")
+        return self.request(record.id, now_s)
 
     def quote(self, question: api.Question, caller: api.Caller, now_s: float) -> api.Quote:
         check_source(self._topology, question.source, "source")
@@ -151,6 +158,7 @@ class Core:
             return False
         was_down, removals = self._sites.was_away(site), set(self._sites[site].removals)
         change = self._sites.take(site, inventory, self._catalogue.by_id, now_s)
+        self._requests.decide_inherited(now_s)
         for dataset, holding in change.holdings.items():
             if dataset in self._sites.pinned and site in planner.holdings[dataset]:
                 self._orders.pin(self._catalogue.by_id[dataset].dataset, [site])
@@ -178,8 +186,7 @@ class Core:
             self._doubt.begin(now_s)
             self._replanner.note_fault()
         self._links.check_confirmations(now_s)
-        if self.takes_newcomers(now_s):
-            self.decide_inherited(now_s)
+        self._requests.decide_inherited(now_s)
         self._warnings.end_doubts(now_s)
         self._warnings.make_last_calls(now_s, delay_s)
 
@@ -198,24 +205,9 @@ class Core:
         overdue = now_s - self._replanner.repairing_since_s >= LONG_REPAIR_S
         return self.settled or (overdue and not self._sites.awaited)
 
-    @property
-    def undecided(self) -> bool:
-        """An earlier leader left a yes unsaid. Nothing may show it until the first repair has decided it."""
-        return bool(self._unsaid.inherited)
-
-    def can_show(self, request_id: str) -> bool:
-        """While `undecided`, events wait. A request is not shown ahead of its own."""
-        return request_id not in self._unsaid.inherited and not self._outbox.has_untold(request_id)
-
     def last_call_is_put_off(self, request_id: str) -> bool:
         """It must not be shown meanwhile, since it would look safe."""
         return request_id in self._warnings.last_calls.put_off
-
-    def decide_inherited(self, now_s: float) -> None:
-        """For a caller that can wait no longer: decides on what is known by now."""
-        if self.undecided:
-            self.planner.advance(now_s)
-            self._requests.decide_inherited(now_s)
 
     @property
     def next_last_call_s(self) -> float:
@@ -226,10 +218,12 @@ class Core:
         for promise in self.planner.changed:
             self._requests.publish_plan(promise)
         self.planner.changed.clear()
-        unsaid, events = self._unsaid.drain(), [] if self.undecided else self._outbox.drain_events()
-        # What may yet be refused must not land on our orders.
-        withheld = {site for promise in self._requests.undecided for site in promise.destinations}
-        return Output(self._outbox.drain_changes(), events, self._orders.issue(now_s, withheld), unsaid)
+        orders = self._orders.issue(now_s)
+        marked = self._unacknowledged.mark(orders)
+        output = Output(self._outbox.drain_changes(), self._outbox.drain_events(), orders, bool(marked))
+        for request in marked:  # for the next drain, which is saved only after these orders have been sent
+            self._unacknowledged.acknowledge(request)
+        return output
 
     # Queries.
 
@@ -237,7 +231,7 @@ class Core:
         return request_view(self.planner, self._orders.fill, self._record(request_id), now_s, hops=True)
 
     def _record(self, request_id: str) -> RequestRecord:
-        if request_id not in self._requests.by_id:
+        if request_id not in self._requests.by_id or request_id in self._unacknowledged.inherited:
             raise NotFound(f"request: there is no {request_id!r}")
         return self._requests.by_id[request_id]
 

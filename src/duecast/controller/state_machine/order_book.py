@@ -1,7 +1,7 @@
 """The orders of every site, kept up to date piece by piece so that a yes costs little."""
 
 from collections import defaultdict
-from collections.abc import Container, Iterable
+from collections.abc import Iterable
 from operator import attrgetter
 
 from duecast.controller.state_machine.capacity import Capacity
@@ -31,6 +31,13 @@ class OrderBook:
         self._due_s = dict.fromkeys(range(len(self._duties)), 0.0)
         """The sites that need new orders, and how soon."""
         self._sent_s = [0.0] * len(self._backbone.names)
+        self.withheld: dict[str, str] = {}
+        """Requests that may yet be refused, each with its dataset. No orders fetch that, or name the request."""
+
+    @property
+    def last_stamp(self) -> tuple[int, int]:
+        """The (term, version) of the orders that were issued last."""
+        return self.term, self._version
 
     @property
     def next_stamp(self) -> tuple[int, int]:
@@ -92,6 +99,13 @@ class OrderBook:
             else:  # no hurry, and orders list every duty, so the cost of each yes would grow with their number
                 self._renew_after(site, min(settings.slot_s, len(self._duties[site]) * WAIT_FOR_EACH_DUTY_S))
 
+    def has_duty(self, site: int, dataset: str) -> bool:
+        return dataset in self._duties[site]
+
+    def stop_withholding(self, request: str) -> None:
+        for site in self._sites_of.get(self.withheld.pop(request, ""), ()):
+            self.renew(site, at_once=True)
+
     def dismiss(self, dataset: str) -> None:
         for site in self._sites_of.pop(dataset, ()):
             del self._duties[site][dataset]
@@ -104,8 +118,8 @@ class OrderBook:
         self._fetches.clear()
         self._due_s = dict.fromkeys(range(len(self._duties)), 0.0)
 
-    def issue(self, now_s: float, withheld: Container[int]) -> dict[str, Orders]:
-        due = sorted(site for site, due_s in self._due_s.items() if due_s <= now_s and site not in withheld)
+    def issue(self, now_s: float) -> dict[str, Orders]:
+        due = sorted(site for site, due_s in self._due_s.items() if due_s <= now_s)
         self._version += bool(due)
         for site in due:
             del self._due_s[site]
@@ -116,18 +130,24 @@ class OrderBook:
     def _orders(self, site: int, now_s: float) -> Orders:
         backbone, rates, removals = self._backbone, self._capacity.rates, self._sites[site].removals
         pulls, serves = [], {}
+        barred = removals.union(self.withheld.values())  # an old replica goes first, and only then may a new one arrive
         for link in backbone.links_into[site]:
             neighbour, fetches = backbone.ends[link][0], self._fetches_on(link)
-            if removals:  # the old replica goes first, and only then may a new one arrive
-                fetches = tuple(fetch for fetch in fetches if fetch.dataset not in removals)
+            if barred:
+                fetches = tuple(fetch for fetch in fetches if fetch.dataset not in barred)
             pulls.append(Pull(neighbour, rates[link], self._capacity.probe_bps(link, now_s), fetches))
             serves[neighbour] = rates[backbone.reverse(link)]
         duties = tuple(self._duties[site].values())
         if removals:
             duties = tuple(duty for duty in duties if duty.dataset.id not in removals)
+        if self.withheld:
+            duties = tuple(map(self._without_withheld, duties))
         stamp = backbone.names[site], self.term, self._version, now_s
         told = self._sites.troubles_told(site)
         return Orders(*stamp, tuple(pulls), serves, duties, tuple(sorted(removals)), self._planned_s, told)
+
+    def _without_withheld(self, duty: Duty) -> Duty:
+        return Duty(duty.dataset, tuple(each for each in duty.promises if each[0] not in self.withheld))
 
     def _fetches_on(self, link: int) -> tuple[Fetch, ...]:
         if link not in self._fetches:

@@ -21,7 +21,7 @@ from duecast.planner.timetable.plans import LINK, ROUND, Plan, Promise
 FORMAT = 1
 MOST_EVENTS = 100_000
 
-Table = Literal["cluster", "dataset", "request", "plan", "link", "site", "event", "unsaid", "troubles", "doubt"]
+Table = Literal["cluster", "dataset", "request", "plan", "link", "site", "event", "unacknowledged", "troubles", "doubt"]
 _T = TypeVar("_T")
 
 
@@ -121,6 +121,7 @@ class Outbox:
         self._recent = deque(event for _, event in saved_in(saved, "event", Event))
         self._changed: dict[str, Struct | None] = {}
         self._fresh: list[Event] = []
+        self._held: dict[str, Event] = {}
 
     def save(self, table: Table, name: str, record: Struct | None) -> None:
         """None deletes. The record is encoded as it is at the next drain."""
@@ -131,27 +132,33 @@ class Outbox:
         return self._recent[-1].number + 1 if self._recent else 1
 
     def tell(self, at_s: float, kind: Kind, detail: str, **about: Any) -> None:
-        event = Event(self.next_event, at_s, kind, detail, **about)
+        self.release(about.get("request", ""))
+        self._append(Event(self.next_event, at_s, kind, detail, **about))
+
+    def hold(self, at_s: float, kind: Kind, detail: str, request: str, **about: Any) -> None:
+        """Keeps a request's first event back until it is released, or until there is other news of that request."""
+        self._held[request] = Event(0, at_s, kind, detail, request=request, **about)
+
+    def is_held(self, request: str) -> bool:
+        return request in self._held
+
+    def release(self, request: str) -> None:
+        if event := self._held.pop(request, None):
+            at_s = max(event.at_s, self._recent[-1].at_s) if self._recent else event.at_s
+            self._append(msgspec.structs.replace(event, number=self.next_event, at_s=at_s))
+
+    def _append(self, event: Event) -> None:
         self._recent.append(event)
         self._fresh.append(event)
         self.save("event", f"{event.number:012}", event)
         if len(self._recent) > MOST_EVENTS:
             self.save("event", f"{self._recent.popleft().number:012}", None)
 
-    def retell(self, number: int, kind: Kind, detail: str) -> None:
-        """Only for an event that nobody can have read."""
-        if (index := number - self._recent[0].number) >= 0:
-            event = self._recent[index] = msgspec.structs.replace(self._recent[index], kind=kind, detail=detail)
-            self.save("event", f"{number:012}", event)
-
     def events(self, after: int, limit: int) -> list[Event]:
         newer = min(len(self._recent), max(0, self._recent[-1].number - after)) if self._recent else 0
         if newer < len(self._recent) // 2:  # most readers are near the end
             return list(islice(reversed(self._recent), newer))[::-1][:limit]
         return list(islice(self._recent, len(self._recent) - newer, len(self._recent) - newer + limit))
-
-    def has_untold(self, request: str) -> bool:
-        return any(event.request == request for event in self._fresh)
 
     def drain_changes(self) -> dict[str, bytes | None]:
         changes = {key: msgspec.msgpack.encode(record) if record else None for key, record in self._changed.items()}

@@ -76,9 +76,8 @@ class Replanner:
         rounds, began_s = planner.settings.rounds, self._now_s
         self._capacity.refresh(self._now_s)
         stale, self._sites.stale_datasets = self._sites.stale_datasets, set()
-        yield from release(planner, stale, unordered=set(self._requests.undecided))
+        yield from release(planner, stale)
         outcome = yield from repair(planner, after_fault=faults > self._faults_repaired)
-        self._requests.decide_inherited(self._now_s)
         self._requests.warnings.review(outcome, self._now_s)
         self._faults_repaired = faults
         if not self.repairing:

@@ -7,27 +7,34 @@ from duecast.controller.state_machine.doubt import Doubt
 from duecast.controller.state_machine.order_book import OrderBook
 from duecast.controller.state_machine.records import Outbox, PlanRecord, RequestRecord, plan_from, plan_record, saved_in
 from duecast.controller.state_machine.sites import Sites
-from duecast.controller.state_machine.unsaid import Unsaid
+from duecast.controller.state_machine.unacknowledged import Unacknowledged
 from duecast.controller.state_machine.warning import Warnings
 from duecast.model.api import Refusal, RequestState
 from duecast.model.errors import Invalid
 from duecast.model.orders import Duty, Holding
 from duecast.model.units import format_duration
-from duecast.planner.repair.replan import is_hopeless
 from duecast.planner.state import Planner
 from duecast.planner.timetable.plans import Promise
 
 MOST_ENDED = 100_000
 """Requests that are remembered after their end, however young."""
-LAPSED = Refusal("no_plan_found", "the leader failed before it could answer, and this no longer fits; ask again")
+LAPSED = Refusal(
+    "no_plan_found", "the leader failed before it could answer, and its first rounds have passed; ask again"
+)
 
 
 class Requests:
     def __init__(
-        self, planner: Planner, sites: Sites, orders: OrderBook, outbox: Outbox, unsaid: Unsaid, doubt: Doubt
+        self,
+        planner: Planner,
+        sites: Sites,
+        orders: OrderBook,
+        outbox: Outbox,
+        unacknowledged: Unacknowledged,
+        doubt: Doubt,
     ) -> None:
         self._planner, self._sites, self._orders, self._outbox = planner, sites, orders, outbox
-        self._number, self._unsaid = planner.backbone.site, unsaid
+        self._number, self._unacknowledged = planner.backbone.site, unacknowledged
         self.by_id: dict[str, RequestRecord] = {}
         """Oldest first."""
         self.by_key: dict[tuple[str, str], RequestRecord] = {}
@@ -35,7 +42,7 @@ class Requests:
         """For each dataset."""
         self.owed_bytes: Counter[str] = Counter()
         """For each tenant, size times the destinations that have not landed."""
-        self.warnings = Warnings(planner, sites, orders, outbox, unsaid, doubt, self.by_id)
+        self.warnings = Warnings(planner, sites, orders, outbox, doubt, self.by_id)
         self._ended: deque[RequestRecord] = deque()
 
     def restore(self, saved: Mapping[str, bytes]) -> None:
@@ -53,17 +60,16 @@ class Requests:
                     self._sites.stale_datasets.add(record.dataset.id)
                 self._activate(record)
                 self.publish_plan(promise, save=False)
+                if record.id in self._unacknowledged.inherited:
+                    self._orders.withheld[record.id] = record.dataset.id
+                else:
+                    self.warnings.watch(record)
         self._ended = deque(sorted(self._ended, key=lambda record: record.ended_s or 0))
-        # One that has had more news than its yes cannot become a plain no.
-        inherited, promises = self._unsaid.inherited.items(), self._planner.promises
-        self._unsaid.inherited = {
-            id_: event for id_, event in inherited if id_ in promises and id_ not in self.warnings.troubled
-        }
 
-    @property
-    def undecided(self) -> list[Promise]:
-        """The inherited yeses that may yet become a no."""
-        return [self._planner.promises[id_] for id_ in self._unsaid.inherited if id_ in self._planner.promises]
+    def next_id(self) -> str:
+        """The number of the request's first event, unless that of an earlier request is still held back."""
+        newest = next(reversed(self.by_id), "r0")
+        return f"r{max(self._outbox.next_event, int(newest[1:]) + 1):06}"
 
     def _promise_from(self, record: RequestRecord, plan: PlanRecord) -> Promise:
         if gone := [site for site in (*record.destinations, *plan.served) if site not in self._number]:
@@ -84,37 +90,39 @@ class Requests:
         for site, chunks in implied.items():
             self._sites.assume(site, dataset.id, chunks | self._planner.holdings[dataset.id].get(site, 0))
 
-    def add(self, record: RequestRecord, event: int) -> None:
-        """A request that has just been answered, in that event. If with a yes, the planner has its promise."""
+    def add(self, record: RequestRecord, now_s: float) -> None:
+        """Takes in a request that has just been answered. If with a yes, the planner has its promise."""
         self._remember(record)
         self._save(record)
         if record.state == "active":
             self._sites.pinned.setdefault(record.dataset.id, self._orders.next_stamp)
             self._activate(record)
-            if self._orders.hasten(self._planner.promises[record.id]):
-                self._unsaid.fresh[record.id] = event
+            self.warnings.watch(record)
+            self._unacknowledged.accept(record, now_s, due_soon=self._orders.hasten(self._planner.promises[record.id]))
+        else:
+            self._tell_refused(record, now_s)
+
+    def _tell_refused(self, record: RequestRecord, now_s: float) -> None:
+        assert record.refusal
+        detail = f"{record.summary}: {record.refusal.reason}"
+        self._outbox.tell(now_s, "refused", detail, request=record.id, who=record.caller.name)
 
     def decide_inherited(self, now_s: float) -> None:
-        """Each yes that an earlier leader never said is now said, in two commits again, or becomes a no."""
-        inherited, self._unsaid.inherited = self._unsaid.inherited, {}
-        for id_, event in inherited.items():
-            record, promise = self.by_id[id_], self._planner.promises.get(id_)
-            if promise is None:
+        """An unacknowledged yes stands, unless no site has had its orders and its first round is too near or past."""
+        for id_, may_have_moved in self._unacknowledged.verdicts():
+            self._unacknowledged.acknowledge(id_)
+            self._orders.stop_withholding(id_)
+            if (promise := self._planner.promises.get(id_)) is None:
                 continue
-            # If it has landed anywhere its orders did go out, and a no would deny what has happened.
-            if record.completed_s or not self._is_lost(promise):
-                self._orders.hasten(promise)
-                self._unsaid.fresh[id_] = event
-                self.warnings.last_calls.watch(record)
+            record = self.by_id[id_]
+            self._planner.advance(now_s)
+            if may_have_moved or promise.plan.first_round >= self._planner.first_round:
+                self._unacknowledged.accept(record, now_s, due_soon=False)
+                self.warnings.watch(record)
             else:
                 record.promised_s, record.refusal = None, LAPSED
-                self._outbox.retell(event, "refused", f"{record.summary}: {LAPSED.reason}")
+                self._tell_refused(record, now_s)
                 self.end(record, "refused", now_s)
-
-    def _is_lost(self, promise: Promise) -> bool:
-        holdings = self._planner.holdings[promise.dataset.id]
-        lacking = any(holdings.get(site) != promise.dataset.whole for site in promise.destinations)
-        return lacking and (bool(promise.given_up) or is_hopeless(self._planner, promise))
 
     def _remember(self, record: RequestRecord) -> None:
         self.by_id[record.id] = self.by_key[record.caller.tenant, record.key] = record
@@ -123,7 +131,6 @@ class Requests:
 
     def _activate(self, record: RequestRecord) -> None:
         self.active[record.dataset.id].append(record)
-        self.warnings.watch(record)
         self._orders.pin(record.dataset, self._planner.holdings[record.dataset.id])
         for site in record.waiting:
             self._owe(record, site, 1)
@@ -198,7 +205,8 @@ class Requests:
         for record in reversed(self.by_id.values()):
             trouble = record.state == "active" and ("will_miss" if record.warned else record.risk and "at_risk")
             labelled = not label or (record.labels.get(name) == value if has_value else name in record.labels)
-            if labelled and state in (None, record.state, trouble) and dataset in (None, record.dataset.id):
+            shown = labelled and record.id not in self._unacknowledged.inherited
+            if shown and state in (None, record.state, trouble) and dataset in (None, record.dataset.id):
                 yield record
 
     def _save(self, record: RequestRecord) -> None:

@@ -46,6 +46,8 @@ class SiteState:
     free_bytes: int | None = None
     clock_offset_s: float | None = None
     obeying: tuple[int, int] = (0, 0)
+    first_obeyed: tuple[int, int] = (0, 0)
+    """The orders that it obeyed when it first reported to this leader, which are the last of any earlier leader."""
     movers: tuple[MoverState, ...] = ()
     datasets: set[str] = field(default_factory=set)
     landed: set[str] = field(default_factory=set)
@@ -117,6 +119,8 @@ class Sites:
 
     def take(self, site: int, inventory: Inventory, known: Mapping[str, DatasetRecord], now_s: float) -> Change:
         state = self._states[site]
+        if not state.has_reported:
+            state.first_obeyed = inventory.obeying
         state.heard_s, state.boot, state.number, state.obeying = (
             now_s,
             inventory.boot,

@@ -8,7 +8,6 @@ from duecast.controller.state_machine.obstacles import Obstacles, in_hindsight
 from duecast.controller.state_machine.order_book import OrderBook
 from duecast.controller.state_machine.records import Outbox, RequestRecord
 from duecast.controller.state_machine.sites import Sites
-from duecast.controller.state_machine.unsaid import Unsaid
 from duecast.controller.state_machine.views import estimate_s
 from duecast.planner.repair.causes import why_not_landed, with_a_fault
 from duecast.planner.repair.replan import Outcome
@@ -23,12 +22,11 @@ class Warnings:
         sites: Sites,
         orders: OrderBook,
         outbox: Outbox,
-        unsaid: Unsaid,
         doubt: Doubt,
         requests: Mapping[str, RequestRecord],
     ) -> None:
         self._planner, self._sites, self._orders, self._outbox = planner, sites, orders, outbox
-        self._unsaid, self._doubt, self._requests = unsaid, doubt, requests
+        self._doubt, self._requests = doubt, requests
         self.last_calls = LastCalls(planner, sites)
         self.troubled: dict[str, RequestRecord] = {}
         """The active requests that are at risk or will miss."""
@@ -100,7 +98,7 @@ class Warnings:
 
     def _warn(self, record: RequestRecord, site: int, cause: str, obstacles: Obstacles, now_s: float) -> None:
         name = self._planner.backbone.names[site]
-        if name not in record.warned and record.id not in self._unsaid.inherited:
+        if name not in record.warned:
             planner, expected_s = self._planner, None
             cause = with_a_fault(planner, site, cause)
             record.warned[name] = cause = (

@@ -14,7 +14,7 @@ tried again in every replan, smallest promise first.
 Both functions yield after each promise. At every yield each plan has passed the checker for the destinations it serves.
 """
 
-from collections.abc import Container, Generator, Iterable, Iterator
+from collections.abc import Generator, Iterable, Iterator
 from functools import reduce
 from operator import or_
 from typing import NamedTuple
@@ -52,24 +52,16 @@ class Outcome(NamedTuple):
     """Served, but only by the reserve or by a site that is down."""
 
 
-def release(planner: Planner, datasets: set[str], unordered: Container[Promise] = ()) -> Iterator[None]:
-    """Free the bookings that are done, for the datasets whose holdings changed, and drop those that are overdue.
-
-    Nothing may be on its way for the `unordered`, so they lose every round that has begun.
-    """
-    graced, first = planner.now_round - GRACE_ROUNDS, planner.first_round
+def release(planner: Planner, datasets: set[str]) -> Iterator[None]:
+    """Free the bookings that are done, for the datasets whose holdings changed, and drop those that are overdue."""
+    graced = planner.now_round - GRACE_ROUNDS
     stale = [
-        each
-        for each in planner.promises.values()
-        if each.dataset.id in datasets or each.plan.first_round < graced or each in unordered
+        each for each in planner.promises.values() if each.dataset.id in datasets or each.plan.first_round < graced
     ]
     for promise in still_promised(planner, stale):
-        oldest = first if promise in unordered else graced
         bookings, wanted = promise.plan.bookings, promise.plan.served & promise.destinations
-        sifted = planner.sift(promise, bookings[bookings[:, ROUND] >= oldest], wanted)
-        if sifted.short and promise in unordered:
-            promise.cause = "the leader changed before its orders were sure to be out"
-        elif sifted.short:
+        sifted = planner.sift(promise, bookings[bookings[:, ROUND] >= graced], wanted)
+        if sifted.short:
             blame_shortfall(planner, promise, wanted)
         if wanted - sifted.short != promise.plan.served or not np.array_equal(sifted.bookings, bookings):
             with planner.draft() as draft:

@@ -37,7 +37,7 @@ async def test_orders_go_between_the_commits_and_each_commit_serves_two_answers(
         elif story.count("commit") == 2:
             commits.once_saved(lambda: story.append("read"))
             commits.once_saved(done.set)
-            assert not commits.newest_event
+            assert "accepted" not in [event.kind for event in commits.released_after(commits.first_event - 1, 100)]
 
     def send(orders: Mapping[str, Orders]) -> None:
         story.extend(["orders"] if orders else [])
