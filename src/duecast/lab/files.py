@@ -23,3 +23,12 @@ def write_dataset(folder: Path, stream_bytes: int) -> None:
     path, size_bytes = folder / _FILE_NAME, max(0, stream_bytes - overhead_bytes(_FILE_NAME))
     if not path.exists() or path.stat().st_size != size_bytes:
         write_noise(path, size_bytes)
+
+
+def write_tiny_files(folder: Path, files: int, size_bytes: int = 10) -> Path:
+    """A tree of so many incompressible files, a thousand to a folder."""
+    for number in range(files):
+        if not number % 1000:
+            (inside := folder / str(number // 1000)).mkdir(parents=True)
+        (inside / str(number)).write_bytes(os.urandom(size_bytes))
+    return folder

@@ -32,13 +32,14 @@ async def run_mover(cluster: Cluster, name: str, *, record: Path | None = None) 
 
 
 async def _run_alone(cluster: Cluster, site: str, record: Record, session: ClientSession) -> None:
-    threads = Threads()
     core = MoverCore(site, uuid.uuid4().hex, cluster.topology.neighbours()[site], cluster.settings, time.monotonic())
+    threads = Threads(core.turns)
     with open_site(cluster, site) as store:
         try:
             async with asyncio.TaskGroup() as tasks:
                 await Mover(cluster, Keeper(core, store, record, threads, tasks), Dialer(cluster, site, session)).run()
         finally:
+            threads.jobs.stop()
             threads.write.shutdown()  # first, or a chunk that is being written would have to cross its link again
             store.close()
             threads.close()

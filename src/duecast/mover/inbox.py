@@ -71,7 +71,8 @@ class Inbox:
             self._work.clear()
             loads, self._loads = list(self._loads.values()), {}
             wanted = [load for load in loads if self._is_wanted(load.arrival)]
-            commit = await on(keeper.threads.write, partial(self._write, wanted))
+            with keeper.threads.jobs.transferring():
+                commit = await on(keeper.threads.write, partial(self._write, wanted))
             ended = [load.arrival for load in loads if load.last]
             if commit:
                 if committing:
@@ -100,7 +101,8 @@ class Inbox:
     async def _commit(self, commit: Future[None], ended: list[Arrival]) -> None:
         self._committing = len(ended)
         self._tell_room()
-        await asyncio.shield(asyncio.wrap_future(commit))  # or what was placed would be left open
+        with self._keeper.threads.jobs.transferring():
+            await asyncio.shield(asyncio.wrap_future(commit))  # or what was placed would be left open
         self._committing = 0
         self._settle_all(ended)
 

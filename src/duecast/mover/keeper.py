@@ -3,7 +3,7 @@
 import asyncio
 import logging
 import time
-from collections.abc import Callable, Coroutine
+from collections.abc import Awaitable, Callable, Coroutine
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from typing import Any, TypeVar
@@ -13,7 +13,9 @@ from duecast.model.chunks import Chunks
 from duecast.model.dataset import Dataset
 from duecast.model.errors import Conflict, Invalid, NotFound
 from duecast.mover.core.state import MoverCore
+from duecast.mover.core.turns import Turns
 from duecast.mover.record import Record
+from duecast.mover.scheduler import Scheduler
 from duecast.mover.store.interface import Copy, Damaged, Overtaken, Store
 
 log = logging.getLogger(__name__)
@@ -25,20 +27,20 @@ TROUBLE_AGAIN_S = 30.0
 class Threads:
     """Kinds of work that must not wait for each other. A thread starts only when it is first needed."""
 
-    def __init__(self) -> None:
+    def __init__(self, turns: Turns) -> None:
+        self.jobs = Scheduler(turns)
+        """For all that can take long. The others are for short steps, most of which a link waits for."""
         self.write = ThreadPoolExecutor(1, "write")  # one, so that writes and removals keep their order
         self.place = ThreadPoolExecutor(1, "place")  # this and the next only for a store that spools
         self.commit = ThreadPoolExecutor(1, "commit")
         self.read = ThreadPoolExecutor(4, "read")
         self.bucket = ThreadPoolExecutor(16, "bucket")  # so that a bucket that hangs holds up no read from the disk
-        self.land = ThreadPoolExecutor(4, "land")
-        self.recheck = ThreadPoolExecutor(4, "recheck")  # it may have to hash a replica, and must not hold up a landing
-        self.hash = ThreadPoolExecutor(4, "hash")
         self.chores = ThreadPoolExecutor(2, "chores")
         self.crew = ThreadPoolExecutor(1, "crew")  # looks at what the site's other movers have done
 
     def close(self) -> None:
-        for pool in vars(self).values():
+        self.jobs.close()
+        for pool in self.write, self.place, self.commit, self.read, self.bucket, self.chores, self.crew:
             pool.shutdown(cancel_futures=True)
 
 
@@ -109,7 +111,7 @@ class Keeper:
             self.core.trouble(text)
 
     async def publish(self, path: str, name: str | None) -> Dataset:
-        copy = await on(self.threads.hash, lambda: self.store.publish(path, name, self.core.settings.chunk_bytes))
+        copy = await self.threads.jobs.run(lambda: self.store.publish(path, name, self.core.settings.chunk_bytes))
         if copy in self._freed:
             raise Conflict("the dataset was removed while it was being published; publish it again")
         self.take_in(copy)
@@ -121,20 +123,20 @@ class Keeper:
         copy = self.copies.get(dataset)
         if copy is None or not copy.stored.kept:
             raise NotFound(f"{self.core.site} has no replica of {dataset[:12]!r}")
-        await on(self.threads.hash, partial(copy.verify, copy.stored.dataset.whole))
+        await self.threads.jobs.run(partial(copy.verify, copy.stored.dataset.whole))
         self.refresh(copy)
         stored = copy.stored  # chunks that have been fetched again are held, but not yet in the tree
         return max(stored.dataset.chunks - stored.held.bit_count(), int(not stored.landed)), copy.location
 
     async def discard(self, copy: Copy, chunks: Chunks) -> None:
         """Damage seldom comes alone, so the rest of the copy is checked too."""
-        await self._attempt(self.threads.write, copy, "note damage to", lambda: copy.discard(chunks))
+        await self._attempt(copy, "note damage to", on(self.threads.write, partial(copy.discard, chunks)))
         self.check_soon(copy, copy.stored.held)
 
     async def look_over(self, needed: set[str]) -> None:
         """Notices trees that were deleted, and needed ones that are back: an original may be the only copy there is."""
         kept = [copy for copy in self.copies.values() if copy.stored.kept]
-        vanished = await on(self.threads.chores, lambda: {copy for copy in kept if copy.has_vanished()})
+        vanished = await self.threads.jobs.run(lambda: {copy for copy in kept if copy.has_vanished()})
         for copy in kept:
             dataset, held, *_ = copy.stored
             if copy in vanished:
@@ -163,7 +165,7 @@ class Keeper:
             self.spawn(self._check(copy, chunks)).add_done_callback(lambda _: self._checking.remove(copy))
 
     async def _check(self, copy: Copy, chunks: Chunks) -> None:
-        await self._attempt(self.threads.hash, copy, "verify", partial(copy.verify, chunks))
+        await self._attempt(copy, "verify", self.threads.jobs.run(partial(copy.verify, chunks)))
 
     async def land(self, dataset: str) -> None:
         copy = self.copies[dataset]
@@ -176,7 +178,7 @@ class Keeper:
                 self.record.complete(copy)
                 log.info("landed %s", copy.location)
 
-        await self._attempt(self.threads.recheck if was_landed else self.threads.land, copy, "land", work)
+        await self._attempt(copy, "land", self.threads.jobs.run(work, dataset))
         self.core.landing_ended(dataset, time.monotonic(), sure=sure)
 
     def free(self, dataset: str) -> None:
@@ -200,9 +202,9 @@ class Keeper:
         for copy in copies:
             await self._check(copy, copy.stored.dataset.whole)
 
-    async def _attempt(self, pool: ThreadPoolExecutor, copy: Copy, verb: str, work: Callable[[], None]) -> None:
+    async def _attempt(self, copy: Copy, verb: str, work: Awaitable[None]) -> None:
         try:
-            await on(pool, work)
+            await work
         except (OSError, Invalid, Damaged) as error:
             self.failed(verb, copy, error)
         self.refresh(copy)

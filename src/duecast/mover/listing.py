@@ -11,6 +11,7 @@ from typing import NamedTuple
 
 from duecast.model.errors import Invalid
 from duecast.mover.manifest import Manifest
+from duecast.mover.scheduler import give_way
 
 MAX_DEPTH = 256
 MAX_NAME_BYTES = 255
@@ -55,6 +56,7 @@ def read_listing(read: Callable[[int], bytes], manifest: Manifest) -> Iterator[E
     last_names: list[bytes] = []  # for each open folder, the name of its latest child
     segments, pack_bytes, left_bytes = iter(manifest.segments), 0, manifest.listing_bytes
     for number in range(manifest.files):
+        give_way()
         entry = read_entry(read)
         left_bytes -= _HEAD.size + len(entry.name) + len(entry.target)
         if number:

@@ -135,7 +135,7 @@ class Mover:
     async def _sweep(self) -> None:
         while True:
             try:
-                await on(self._keeper.threads.chores, self._keeper.store.sweep)
+                await self._keeper.threads.jobs.run(self._keeper.store.sweep)
             except OSError as error:
                 self._keeper.trouble(f"cannot delete from the store: {error}")
             await asyncio.sleep(self._core.timing.stall_s)

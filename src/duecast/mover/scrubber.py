@@ -5,7 +5,7 @@ import time
 from collections.abc import Iterator
 from functools import partial
 
-from duecast.mover.keeper import Keeper, on
+from duecast.mover.keeper import Keeper
 from duecast.mover.store.interface import Copy, Damaged
 
 BUSY_SHARE = 0.1
@@ -39,7 +39,7 @@ def _turns(keeper: Keeper) -> Iterator[tuple[Copy, int] | None]:
 
 async def _check(keeper: Keeper, copy: Copy, chunk: int) -> None:
     try:
-        await on(keeper.threads.hash, partial(sum, map(len, copy.read(chunk))))
+        await keeper.threads.jobs.run(partial(sum, map(len, copy.read(chunk))))
     except Damaged:
         await keeper.discard(copy, 1 << chunk)
     except OSError as error:

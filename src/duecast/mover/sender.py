@@ -174,7 +174,8 @@ class Sender:
         read_bytes = 0
         while read_bytes < size_bytes and ask.serial in self._asks:
             before_s = time.monotonic()
-            block = await on(pool, partial(next, blocks, b""))
+            with self._keeper.threads.jobs.transferring():
+                block = await on(pool, partial(next, blocks, b""))
             self._core.intake.lagged(time.monotonic() - before_s)
             rest = memoryview(block)[max(0, ask.offset - read_bytes) :]
             read_bytes += len(block)

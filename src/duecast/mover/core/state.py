@@ -4,6 +4,8 @@ Tell it what happened (what neighbours do goes to its `intake`), then carry out 
 always the mover's own monotonic clock.
 """
 
+import math
+
 from msgspec.structs import replace
 
 from duecast.model.errors import Invalid
@@ -18,6 +20,7 @@ from duecast.mover.core.schedule import Schedule
 from duecast.mover.core.stock import Stock, Stored
 from duecast.mover.core.timing import Timing
 from duecast.mover.core.troubles import Troubles
+from duecast.mover.core.turns import Turns
 
 
 def _check(orders: Orders) -> None:
@@ -49,6 +52,7 @@ class MoverCore:
         self._out: list[Instruction] = []
         self.intake = Intake(list(neighbours), settings, self.stocks, self._out, now_s)
         self.callers = Callers(settings)
+        self.turns = Turns(self._due_s, self.timing.blocked_s)
         self.movers: tuple[str, ...] = ()
         """Those of the site that are at work, if it has several. `rank` is this one's place among them."""
         self.rank = 0
@@ -56,6 +60,8 @@ class MoverCore:
         self._fresh = False  # the orders came from a controller, not from the disk
         self._clock = LeaderClock(settings.heartbeat_s)
         self._promised: dict[str, frozenset[str]] = {}  # for each dataset, the requests that name this site
+        self._booked: dict[str, tuple[tuple[str, float], ...]] = {}  # their promises, unless all were given up
+        self._ordered_s = 0.0  # on the leader's clock, when the local jobs were last put in order
         self._landing: dict[str, frozenset[str]] = {}  # and those of them that were known when its landing began
         self._land_again_s: dict[str, float] = {}
         self._removals: set[str] = set()  # one that finds a landing under way waits for its end
@@ -95,6 +101,8 @@ class MoverCore:
         if orders.troubles_told[0] == self._boot:
             self._troubles.confirm(orders.troubles_told[1])
         self._promised = {duty.dataset.id: frozenset(dict(duty.promises)) for duty in orders.duties if duty.promises}
+        self._booked = {duty.dataset.id: duty.promises for duty in orders.duties if duty.promises and duty.booked}
+        self._order_jobs(now_s)
         self.last_calls.watch(orders.duties)
         self._tidy(orders)
         self.intake.order(self._pulls(orders), self.leader_s(now_s), now_s)
@@ -135,6 +143,7 @@ class MoverCore:
             return
         (self._schedule.update if woken else self._schedule.tick)(self.leader_s(now_s))
         self.intake.tick(self.leader_s(now_s), now_s)
+        self._order_jobs(now_s)
         slow = {name for name, inlet in self.intake.inlets.items() if inlet.loss_bps(now_s) is not None}
         self._slow, self._new_loss = slow, self._new_loss or not slow <= self._slow
         for dataset in [dataset for dataset, again_s in self._land_again_s.items() if again_s <= now_s]:
@@ -234,6 +243,16 @@ class MoverCore:
             if dataset not in self.stocks:
                 self.stocks[dataset] = Stock(description)
             self._land_if_whole(dataset)
+
+    def _order_jobs(self, now_s: float) -> None:
+        self._ordered_s = self.leader_s(now_s)
+        self.turns.reorder()
+
+    def _due_s(self, dataset: str) -> float:
+        """The earliest promise that waits for this dataset's local work, and can still be kept."""
+        kept = self.stocks[dataset].checked_for if dataset in self.stocks else frozenset()
+        waiting_s = (at_s for request, at_s in self._booked.get(dataset, ()) if request not in kept)
+        return min((at_s for at_s in waiting_s if at_s > self._ordered_s), default=math.inf)
 
     def _free(self, dataset: str) -> None:
         del self.stocks[dataset]

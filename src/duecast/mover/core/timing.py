@@ -29,5 +29,7 @@ class Timing:
         self.lease_s = _within(0.4, settings.round_s / 6, self.patience_s)
         """Of a crew's lead, and of what it lends. A mover that goes costs about this long, which a round absorbs."""
         self.beat_s = self.lease_s / 8
+        self.blocked_s = _within(0.1, settings.round_s / 10, 2.0)
+        """A local job that takes no step for this long lets the next one run."""
         self.strain_s = 0.1
         """A tick that is later than this shows that the mover, not the network, was slow."""

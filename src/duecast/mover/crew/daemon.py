@@ -163,12 +163,13 @@ class _Crewman:
     @asynccontextmanager
     async def _keeper(self, kind: type[_K], core: MemberCore, store: SharedStore, record: Record) -> AsyncIterator[_K]:
         """A chunk that is being written is finished first."""
-        threads = Threads()
+        threads = Threads(core.turns)
         try:
             async with asyncio.TaskGroup() as tasks:
                 yield kind(core, store, record, threads, tasks)
         finally:
             store.hasher.closed.set()
+            threads.jobs.stop()
             await asyncio.to_thread(_close, store, threads)
 
 

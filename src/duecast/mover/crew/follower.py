@@ -138,7 +138,7 @@ class Follower(Mover):
         while True:
             job, hashes = await self._jobs.get(), b""
             try:
-                hashes = await on(self._keeper.threads.hash, partial(self._store.hash, job))
+                hashes = await self._keeper.threads.jobs.run(partial(self._store.hash, job))
             except (OSError, Invalid, Conflict, Damaged) as error:
                 self._keeper.trouble(f"cannot help to publish: {error}")
             await self._send(Hashed(hashes))

@@ -9,6 +9,7 @@ from pathlib import Path
 from duecast.model.chunks import Chunks
 from duecast.model.errors import Invalid
 from duecast.mover.manifest import Manifest
+from duecast.mover.scheduler import Lock
 from duecast.mover.store.checking import as_damage, damaged_among
 from duecast.mover.store.files import move_folder, sync_path
 from duecast.mover.store.held import Held, HeldChunks, Premises
@@ -21,7 +22,7 @@ class DiskCopy(HeldChunks):
     def __init__(self, store: Premises, manifest: Manifest) -> None:
         super().__init__(store, manifest)
         self._fingerprint: bytes | None = None  # of the tree, when all of it was last known to be good
-        self._long_job = threading.Lock()
+        self._long_job = Lock()
         self._landing = threading.Event()  # a landing waits for the long job
 
     def has_vanished(self) -> bool:

@@ -9,6 +9,7 @@ from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
+from duecast.mover.scheduler import give_way
 from duecast.mover.store.interface import Damaged
 
 FOLDER = os.O_RDONLY | os.O_DIRECTORY | os.O_NOFOLLOW
@@ -45,6 +46,7 @@ def descend(names: Iterable[bytes]) -> Iterator[int]:
 
 
 def read_exactly(path: Path | bytes, offset: int, size_bytes: int, folder: int | None = None) -> bytes:
+    give_way(size_bytes)
     with opened(path, FILE, folder) as file:
         data = os.pread(file, size_bytes, offset) if stat.S_ISREG(os.fstat(file).st_mode) else b""
     if len(data) != size_bytes:
@@ -99,8 +101,11 @@ def delete_tree(path: Path) -> None:
         path.unlink(missing_ok=True)
         return
     path.chmod(0o700)
-    for _, folders, _, parent in os.fwalk(path):
-        for name in folders:
+    for _, folders, files, parent in os.fwalk(path):
+        for name in *folders, *files:
+            give_way()
             if stat.S_ISDIR(os.stat(name, dir_fd=parent, follow_symlinks=False).st_mode):
                 os.chmod(name, 0o700, dir_fd=parent)
+            else:
+                os.unlink(name, dir_fd=parent)
     shutil.rmtree(path)

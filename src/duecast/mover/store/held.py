@@ -8,7 +8,6 @@ A tree is never written to. If it is damaged, the chunks that are fetched again 
 """
 
 import os
-import threading
 from collections.abc import Callable, Iterator
 from contextlib import AbstractContextManager
 from functools import partial
@@ -18,6 +17,7 @@ from typing import TYPE_CHECKING, NamedTuple
 from duecast.model.chunks import Chunks
 from duecast.mover.core.stock import Stored
 from duecast.mover.manifest import Manifest
+from duecast.mover.scheduler import Lock
 from duecast.mover.store.checking import checked_blocks
 from duecast.mover.store.files import opened, sync_path, write_all
 from duecast.mover.store.home import Home
@@ -53,7 +53,7 @@ class HeldChunks:
         self._home = Home(self.folder, self.replica, self._parts.listing, manifest, store.buckets)
         self._held = Held()  # replaced whole, so it is read unlocked
         self._set_bytes = -(-self.dataset.chunks // 8)
-        self._lock = threading.RLock()
+        self._lock = Lock()
 
     def load(self) -> None:
         self._home.load()

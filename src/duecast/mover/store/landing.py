@@ -11,6 +11,7 @@ from pathlib import Path
 
 from duecast.mover.listing import Entry, Kind, read_listing
 from duecast.mover.manifest import Manifest
+from duecast.mover.scheduler import give_way
 from duecast.mover.store.files import FOLDER, opened, write_all
 from duecast.mover.store.interface import BLOCK_BYTES, Damaged
 from duecast.mover.store.syncing import sync_tree
@@ -30,6 +31,7 @@ def _blocks_of(paths: Sequence[Path]) -> Generator[memoryview, None, None]:
     for path in paths:
         with path.open("rb", buffering=0) as file:
             while block := file.read(BLOCK_BYTES):
+                give_way(len(block))
                 yield memoryview(block)
 
 

@@ -15,6 +15,7 @@ from duecast.model.dataset import chunk_bytes_for
 from duecast.model.errors import Conflict, Invalid
 from duecast.mover.listing import MAX_DEPTH, Entry, Kind, kept_mode
 from duecast.mover.manifest import HASH_BYTES, MAX_SEGMENTS, Manifest
+from duecast.mover.scheduler import give_way
 from duecast.mover.store.files import FILE, FOLDER, descend, opened, sync_filesystem
 from duecast.mover.store.interface import Damaged
 from duecast.mover.store.tree import FolderTree, Tree, is_as_listed, names_of
@@ -125,6 +126,7 @@ def _walk(parent: int, entry: Entry) -> Iterator[Entry]:
 
 
 def _entry(folder: int, name: bytes, depth: int) -> Entry:
+    give_way()
     found = os.stat(name, dir_fd=folder, follow_symlinks=False)
     kinds = {stat.S_IFDIR: Kind.FOLDER, stat.S_IFREG: Kind.PACKED, stat.S_IFLNK: Kind.LINK}
     kind = kinds.get(stat.S_IFMT(found.st_mode))

@@ -3,7 +3,6 @@
 import itertools
 import os
 import stat
-import threading
 from abc import ABC, abstractmethod
 from collections.abc import Iterator
 from pathlib import Path
@@ -13,6 +12,7 @@ from blake3 import blake3
 from duecast.model.errors import Invalid
 from duecast.mover.listing import Entry, Kind, read_listing
 from duecast.mover.manifest import Manifest
+from duecast.mover.scheduler import Lock
 from duecast.mover.store.files import descend, read_exactly
 from duecast.mover.store.index import Index, Names, with_folders
 from duecast.mover.store.interface import BLOCK_BYTES
@@ -39,7 +39,7 @@ class Tree(ABC):
         self.size_bytes = manifest.size_bytes
         self._listing_offset = self.size_bytes - manifest.listing_bytes
         self._index: Index | None = None
-        self._indexing = threading.Lock()
+        self._indexing = Lock()
 
     def index(self) -> Index:
         """Made when it is first needed, which takes a pass over the listing."""

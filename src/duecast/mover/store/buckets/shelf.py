@@ -14,14 +14,14 @@ from blake3 import blake3
 from duecast.config import Cluster, is_bucket_url, split_bucket_url
 from duecast.model.errors import Invalid
 from duecast.mover.manifest import Manifest
+from duecast.mover.scheduler import Lock
 from duecast.mover.store.buckets.client import Bucket, read_credentials
 from duecast.mover.store.buckets.fence import Fence
 from duecast.mover.store.buckets.survey import survey
-from duecast.mover.store.buckets.tree import BucketReplica, BucketTree, Place, delete_replica
+from duecast.mover.store.buckets.tree import REQUESTS_AT_ONCE, BucketReplica, BucketTree, Place, delete_replica
 from duecast.mover.store.files import replace_file, sync_path
 from duecast.mover.store.survey import Hasher
 
-REQUESTS_AT_ONCE = 16
 _NOTE = "uploaded-"
 
 
@@ -41,7 +41,7 @@ class Buckets:
         self._removals = (door or cluster.resolve(entry.store)) / "removals"
         self._buckets: dict[str, Bucket] = {}
         self._pools: dict[str, ThreadPoolExecutor] = {}
-        self._opening, self._deleting, self._closed = threading.Lock(), threading.Lock(), threading.Event()
+        self._opening, self._deleting, self._closed = threading.Lock(), Lock(), threading.Event()
         self._fence = Fence(door, self._closed) if door else None
 
     def original(self, url: str, listing: Path, manifest: Manifest) -> BucketTree:

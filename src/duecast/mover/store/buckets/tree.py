@@ -9,7 +9,7 @@ NAME@ID.complete   written last and deleted first. A replica is there if, and on
 import itertools
 import re
 from collections.abc import Callable, Iterable, Iterator
-from concurrent.futures import ThreadPoolExecutor, wait
+from concurrent.futures import FIRST_COMPLETED, Future, ThreadPoolExecutor, wait
 from pathlib import Path
 from typing import NamedTuple, TypeVar
 
@@ -19,6 +19,7 @@ from blake3 import blake3
 from duecast.model.errors import Invalid
 from duecast.mover.listing import Kind
 from duecast.mover.manifest import Manifest
+from duecast.mover.scheduler import BULK_BYTES, give_way
 from duecast.mover.store.buckets.client import PART_BYTES, Bucket, Object
 from duecast.mover.store.checking import Read
 from duecast.mover.store.index import Names
@@ -31,6 +32,7 @@ _B = TypeVar("_B")
 MAX_KEY_BYTES = 1024
 RANGE_BYTES = 2 << 20
 BATCH = 64
+REQUESTS_AT_ONCE = 16
 # Control characters, bytes that are not UTF-8, and the backslash, which some servers turn into a slash.
 _NOT_FOR_KEYS = re.compile("[\x00-\x1f\x7f\\\\\ud800-\udfff\ufffe\uffff]")
 
@@ -45,11 +47,23 @@ class Place(NamedTuple):
         return f"s3://{self.bucket.name}/{self.prefix}"
 
     def each(self, request: Callable[[_A], _B], items: Iterable[_A]) -> Iterator[_B]:
-        """Several at once, since each is mostly a wait. None is still under way when it returns or raises."""
+        """Several at once, since each is mostly a wait. None is still under way when it returns or raises.
+
+        No more are queued than the pool can begin, so a more urgent job finds no backlog there.
+        """
         items = iter(items)
-        while batch := [self.pool.submit(request, item) for item in list(itertools.islice(items, BATCH))]:
-            wait(batch)
-            yield from (future.result() for future in batch)
+        while batch := list(itertools.islice(items, BATCH)):
+            futures, running = [], set[Future[_B]]()
+            try:
+                for item in batch:
+                    if len(running) == REQUESTS_AT_ONCE:
+                        running = wait(running, return_when=FIRST_COMPLETED).not_done
+                    give_way(BULK_BYTES)
+                    futures.append(self.pool.submit(request, item))
+                    running.add(futures[-1])
+            finally:
+                wait(running)
+            yield from (future.result() for future in futures)
 
 
 class _File(NamedTuple):

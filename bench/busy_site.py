@@ -1,0 +1,135 @@
+"""What a site's own work does to its promises, on real processes with no fault. See journal/site-work.md.
+
+python -m bench.busy_site SCENE [FOLDER]
+
+Each scene prints its figures as one line of JSON. The disks go in FOLDER.
+"""
+
+import asyncio
+import json
+import sys
+import time
+from collections.abc import Awaitable, Callable
+from pathlib import Path
+from tempfile import TemporaryDirectory
+
+from duecast.client import AsyncClient
+from duecast.lab import Lab
+from duecast.lab.files import write_noise, write_tiny_files
+from duecast.model.api import RequestView, Submission
+from duecast.model.dataset import Dataset
+from duecast.model.topology import Link, Site, Topology
+from tests.cluster.fixtures import SETTINGS
+from tests.cluster.witness import MB, promised_s, recorded
+
+Figures = dict[str, object]
+TINY_FILES = 100_000
+TOPOLOGY = Topology((Site("a"), Site("b"), Site("c")), (Link("a", "b", 10**7), Link("c", "b", 10**8)))
+
+
+async def submit(client: AsyncClient, dataset: Dataset, site: str, within_s: float | None) -> RequestView:
+    return await client.submit(
+        Submission(dataset=dataset.id, destinations=(site,), within_s=within_s, asap=not within_s)
+    )
+
+
+async def lateness_s(lab: Lab, site: str, views: list[RequestView]) -> list[float]:
+    """How long after its promise each copy landed, by the mover's own record. Negative is on time."""
+    while True:
+        landed_s = {line["dataset"]: line["t"] for line in reversed(recorded(lab, site, "complete"))}
+        if all(view.dataset.id in landed_s for view in views):
+            return [round(landed_s[view.dataset.id] - promised_s(view), 2) for view in views]
+        await asyncio.sleep(0.5)
+
+
+async def timed_s(work: Awaitable[object]) -> float:
+    began_s = time.monotonic()
+    await work
+    return round(time.monotonic() - began_s, 2)
+
+
+async def landings(lab: Lab, client: AsyncClient) -> Figures:
+    """An urgent copy, and then four patient ones of many files, to the same site over another link."""
+    trees = [write_tiny_files(lab.layout.root("c") / f"tiny-{number}", TINY_FILES) for number in range(4)]
+    patient = [await client.publish("c", tree) for tree in trees]
+    dataset = await client.publish("a", write_noise(lab.layout.root("a") / "urgent" / "file", 25 * MB).parent)
+    urgent = await submit(client, dataset, "b", None)
+    await asyncio.sleep(promised_s(urgent) - time.time() - 12)  # so that they arrive just before its last chunk
+    others = [await submit(client, each, "b", 3600) for each in patient]
+    late_s, *others_late_s = await lateness_s(lab, "b", [urgent, *others])
+    return {"late_s": late_s, "others_took_s": [round(3600 + each_s) for each_s in others_late_s]}
+
+
+async def small_datasets(lab: Lab, client: AsyncClient) -> Figures:
+    """1,500 datasets of 1 kB, each due in 10 s."""
+    at_once, datasets, views = asyncio.Semaphore(16), [], []
+
+    async def publish(number: int) -> None:
+        async with at_once:
+            datasets.append(
+                await client.publish("a", write_noise(lab.layout.root("a") / f"{number}" / "f", 1000).parent)
+            )
+
+    async def ask(dataset: Dataset) -> None:
+        async with at_once:
+            views.append(await submit(client, dataset, "b", 10))
+
+    publish_s = await timed_s(asyncio.gather(*map(publish, range(1500))))
+    print("movers:", lab.daemons.pid("a"), lab.daemons.pid("b"), file=sys.stderr)
+    began_s = time.time()
+    submit_s = await timed_s(asyncio.gather(*map(ask, datasets)))
+    late_s = await lateness_s(lab, "b", [view for view in views if view.promised])
+    return {
+        "publish_s": publish_s,
+        "submit_s": submit_s,
+        "accepted": len(late_s),
+        "late": sum(each_s > 0 for each_s in late_s),
+        "latest_s": max(late_s),
+        "all_landed_s": round(max(line["t"] for line in recorded(lab, "b", "complete")) - began_s, 1),
+    }
+
+
+async def large_publishes(lab: Lab, client: AsyncClient) -> Figures:
+    """A publish of 1 kB, behind four of 20 GB."""
+    root = lab.layout.root("a")
+    for number in range(4):
+        with (root / f"large-{number}").open("wb") as file:
+            file.truncate(20_000 * MB)
+    large = asyncio.create_task(timed_s(asyncio.gather(*(client.publish("a", path) for path in root.iterdir()))))
+    await asyncio.sleep(1)
+    return {"small_s": await timed_s(client.publish("a", write_noise(root / "small", 1000))), "large_s": await large}
+
+
+async def publishes_at_the_source(lab: Lab, client: AsyncClient) -> Figures:
+    """An urgent copy of small files, while its source publishes four trees of many more."""
+    root = lab.layout.root("a")
+    trees = [write_tiny_files(root / f"tiny-{number}", TINY_FILES) for number in range(4)]
+    dataset = await client.publish("a", write_tiny_files(root / "urgent", 12_000, 2000))
+    urgent = await submit(client, dataset, "b", None)
+    publish_s = await timed_s(asyncio.gather(*(client.publish("a", tree) for tree in trees)))
+    (late_s,) = await lateness_s(lab, "b", [urgent])
+    took_s = round(promised_s(urgent) + late_s - urgent.submitted.timestamp(), 1)
+    return {"late_s": late_s, "took_s": took_s, "publish_s": publish_s}
+
+
+SCENES: dict[str, Callable[[Lab, AsyncClient], Awaitable[Figures]]] = {
+    scene.__name__: scene for scene in (landings, small_datasets, large_publishes, publishes_at_the_source)
+}
+
+
+async def play(scene: str, lab: Lab) -> Figures:
+    async with lab.async_client() as client:
+        return await SCENES[scene](lab, client)
+
+
+def main(scene: str, folder: str | None = None) -> None:
+    with (
+        TemporaryDirectory(dir=folder) as scratch,
+        Lab(TOPOLOGY, SETTINGS, Path(scratch) / "lab", shaped=False, controllers=1, members=1) as lab,
+    ):
+        lab.start()
+        print(json.dumps({"scene": scene} | asyncio.run(play(scene, lab))))
+
+
+if __name__ == "__main__":
+    main(*sys.argv[1:])

@@ -1,0 +1,166 @@
+"""Runs a site's local jobs in the order that `core.turns` decides.
+
+Each job is plain blocking code on a thread of its own, which calls `give_way` between small steps. That returns at once
+while it is the job's turn, and otherwise waits for the next. The event loop gives out the turns.
+"""
+
+import asyncio
+import math
+import threading
+import time
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+from typing import TypeVar
+
+from duecast.mover.core.turns import MAX_STARTED, SLICE_S, Job, Turns
+
+_T = TypeVar("_T")
+
+BULK_BYTES = 1 << 16
+"""A step of this size is mostly spent in the kernel or in hashing, where other threads can run beside it."""
+
+
+class _Runner(Job):
+    def __init__(self, dataset: str | None) -> None:
+        super().__init__(dataset)
+        self.begin: Callable[[], None] | None = None
+        """Set until it has had its first turn."""
+        self.has_turn = threading.Event()
+        self.lent_until_s = 0.0
+        """Until then it runs on the turn of whoever waits for one of its locks."""
+        self.waited_s = 0.0
+
+    def wait_for_turn(self) -> None:
+        if not self.has_turn.is_set():
+            began_s, self.stepped_s = time.monotonic(), math.inf
+            # Only a holder of locks can be lent a turn, so only that has to keep looking.
+            while time.monotonic() > self.lent_until_s and not self.has_turn.wait(SLICE_S if _own.locks else None):
+                pass
+            self.stepped_s = time.monotonic()
+            self.waited_s += self.stepped_s - began_s
+
+
+class _Own(threading.local):
+    job: _Runner | None = None
+    locks = 0
+
+
+_own = _Own()
+
+
+def give_way(step_bytes: int = 0) -> None:
+    """Call before each small step of any long loop. On a thread that runs no job it does nothing."""
+    if job := _own.job:
+        job.bulk = step_bytes >= BULK_BYTES
+        job.wait_for_turn()
+        job.stepped_s = time.monotonic()
+
+
+def work_clock_s() -> float:
+    """A clock that stands still while this thread's job waits for a turn."""
+    return time.monotonic() - (_own.job.waited_s if _own.job else 0.0)
+
+
+class Lock:
+    """A reentrant lock with priority inheritance: a job that holds it runs for as long as a waiter would have."""
+
+    def __init__(self) -> None:
+        self._lock = threading.RLock()
+        self._holder: _Runner | None = None
+
+    def __enter__(self) -> None:
+        waiter, timeout_s = _own.job, 0.0
+        while not self._lock.acquire(timeout=timeout_s):
+            timeout_s = SLICE_S
+            if waiter:
+                waiter.wait_for_turn()
+            if holder := self._holder:
+                holder.lent_until_s = time.monotonic() + 3 * SLICE_S
+                if waiter:  # which is blocked only if the holder is
+                    waiter.stepped_s = min(holder.stepped_s, time.monotonic())
+        self._holder = waiter
+        _own.locks += 1
+
+    def __exit__(self, *_: object) -> None:
+        _own.locks -= 1
+        self._lock.release()
+
+
+class Scheduler:
+    def __init__(self, turns: Turns) -> None:
+        self._turns, self._pool = turns, ThreadPoolExecutor(2 * MAX_STARTED, "job")
+        self._started: set[_Runner] = set()
+        self._transfers = 0
+        self._timer: asyncio.TimerHandle | None = None
+        self._closed = False
+
+    async def run(self, work: Callable[[], _T], dataset: str | None = None) -> _T:
+        """Give the `dataset` if its promises wait for this work. Once begun, it goes on even if this is cancelled."""
+        loop, job = asyncio.get_running_loop(), _Runner(dataset)
+        outcome: asyncio.Future[_T] = loop.create_future()
+
+        def on_thread() -> _T:
+            _own.job, job.stepped_s = job, time.monotonic()
+            try:
+                return work()
+            finally:
+                _own.job = None
+
+        def end(done: asyncio.Future[_T]) -> None:
+            self._started.remove(job)
+            self._turns.remove(job)
+            self._give_turns()
+            if done.cancelled():
+                outcome.cancel()
+            elif (error := done.exception()) and not outcome.done():
+                outcome.set_exception(error)
+            elif not outcome.done():
+                outcome.set_result(done.result())
+
+        job.begin = lambda: loop.run_in_executor(self._pool, on_thread).add_done_callback(end)
+        self._turns.add(job)
+        self._give_turns()
+        try:
+            return await outcome
+        finally:
+            if job.begin is not None:
+                self._turns.remove(job)
+
+    @contextmanager
+    def transferring(self) -> Iterator[None]:
+        """Around reading or writing chunks for a link, which never waits for a turn."""
+        self._transfers += 1
+        try:
+            yield
+        finally:
+            self._transfers -= 1
+
+    def stop(self) -> None:
+        """Begins nothing more, and lets all that has begun run to its end."""
+        self._closed = True
+        for job in self._started:
+            job.has_turn.set()
+
+    def close(self) -> None:
+        self._pool.shutdown()
+
+    def _give_turns(self) -> None:
+        if self._closed:
+            return
+        chosen = self._turns.choose(time.monotonic(), transferring=bool(self._transfers))
+        for job in self._started.difference(chosen):
+            job.has_turn.clear()
+        for each in chosen:
+            assert isinstance(each, _Runner)
+            each.has_turn.set()
+            if begin := each.begin:
+                each.begin = None
+                self._started.add(each)
+                begin()
+        if self._turns and self._timer is None:
+            self._timer = asyncio.get_running_loop().call_later(SLICE_S, self._end_slice)
+
+    def _end_slice(self) -> None:
+        self._timer = None
+        self._give_turns()
