@@ -72,7 +72,7 @@ async def verify(session: Session, dataset: str, at: tuple[str, ...]) -> Exit:
     for check in checks:
         table.add_row(check.site, Text.assemble(result(check), (f"  {check.path or ''}", "dim")))
     damaged = ",".join(check.site for check in checks if check.path and not check.intact)
-    advice = [f"To fetch what is damaged: duecast submit {view.dataset.id[:12]} --to {damaged} --asap"] * bool(damaged)
+    advice = [f"To fetch what is damaged: duecast submit {view.dataset.id} --to {damaged} --asap"] * bool(damaged)
     session.answer(checks, table, *advice)
     return Exit.OK if all(check.intact for check in checks) else Exit.ERROR
 

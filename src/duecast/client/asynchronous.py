@@ -21,6 +21,7 @@ from duecast.model.protocol import EventPage, Verification
 from duecast.net import tls
 
 T = TypeVar("T")
+DATASETS_PER_PAGE = 1000
 
 
 class AsyncClient:
@@ -109,7 +110,15 @@ class AsyncClient:
         return await self._ask(Call("GET", f"/v1/datasets/{_segment(dataset, 'dataset')}"), api.DatasetView)
 
     async def datasets(self) -> list[api.DatasetView]:
-        return await self._ask(Call("GET", "/v1/datasets"), list[api.DatasetView])
+        views: list[api.DatasetView] = []
+        while True:
+            after = views[-1].dataset.id if views else ""
+            call = Call("GET", "/v1/datasets", query={"limit": DATASETS_PER_PAGE, "after": after})
+            page = await self._ask(call, list[api.DatasetView])
+            if page != views:  # an earlier version lists them all, whatever it is asked
+                views += page
+            if len(page) != DATASETS_PER_PAGE or views[-1].dataset.id == after:
+                return sorted(views, key=lambda view: view.dataset.name)
 
     async def remove_replica(self, dataset: str, site: str) -> None:
         await self._transport.ask(_command("DELETE", _replica(dataset, site)))

@@ -7,6 +7,7 @@ import msgspec
 from msgspec import Struct
 
 from duecast.model.events import Kind
+from duecast.model.settings import Policy
 
 Role = Literal["viewer", "submitter", "admin"]
 
@@ -33,6 +34,8 @@ class PolicyEntry(_Entry, frozen=True):
     urgent_share: float = 0.0
     urgent_within: str = "3h"
     quotas: dict[str, str] = {}
+    max_active: Annotated[int, msgspec.Meta(ge=1)] = Policy().max_active
+    max_datasets: Annotated[int, msgspec.Meta(ge=1)] = Policy().max_datasets
 
 
 class ControllerEntry(_Entry, frozen=True):

@@ -51,6 +51,8 @@ def _policy(entry: PolicyEntry) -> Policy:
         urgent_share=entry.urgent_share,
         urgent_s=parse_duration_s(entry.urgent_within, "policy.urgent_within"),
         quota_bytes={name: parse_size_bytes(size, f"policy.quotas.{name}") for name, size in entry.quotas.items()},
+        max_active=entry.max_active,
+        max_datasets=entry.max_datasets,
     )
 
 

@@ -88,8 +88,7 @@ class Webhook:
             async with session.post(
                 self.entry.url,
                 data=body,
-                headers=sign(secret, str(event.number), int(time.time()), body)
-                | {"Content-Type": cloud_events.CONTENT_TYPE},
+                headers=sign(secret, event.id, int(time.time()), body) | {"Content-Type": cloud_events.CONTENT_TYPE},
                 allow_redirects=False,
                 timeout=aiohttp.ClientTimeout(total=DELIVERY_S),
             ) as response:

@@ -174,7 +174,14 @@ class Blueprint(NamedTuple):
     def _policy(self) -> config.PolicyEntry:
         policy = self.settings.policy
         quotas = {tenant: f"{size_bytes}B" for tenant, size_bytes in policy.quota_bytes.items()}
-        return config.PolicyEntry(policy.congestion_prices, policy.urgent_share, f"{policy.urgent_s:f}s", quotas)
+        return config.PolicyEntry(
+            policy.congestion_prices,
+            policy.urgent_share,
+            f"{policy.urgent_s:f}s",
+            quotas,
+            max_active=policy.max_active,
+            max_datasets=policy.max_datasets,
+        )
 
     def _relative(self, path: Path) -> str:
         return str(path.relative_to(self.layout.folder))

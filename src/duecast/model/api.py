@@ -41,7 +41,7 @@ class Terms(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
 
 class Submission(Terms, frozen=True, kw_only=True):
     dataset: Text
-    """Its id, a unique start of that, or its name."""
+    """Its whole id or, if the caller's tenant has published it, its name or a unique start of its id."""
     labels: Annotated[dict[Name, Text], Meta(max_length=16)] = {}
 
 
@@ -145,6 +145,8 @@ class DatasetView(Struct, frozen=True):
     dataset: Dataset
     source: str
     replicas: tuple[str, ...]
+    tenants: tuple[str, ...] = ()
+    """The tenants that have published this content, and so may ask for it by name."""
 
 
 class CapacityChange(Struct, frozen=True, forbid_unknown_fields=True):

@@ -20,10 +20,18 @@ def span(first: int, end: int) -> Chunks:
 
 
 def from_runs(runs: Iterable[Run]) -> Chunks:
-    chunks = 0
-    for first, end in runs:
-        chunks |= span(first, end)
-    return chunks
+    """Runs may overlap, or be empty. Many runs cost one pass over the set, and not one pass each."""
+    chunks, listed = 0, [run for run in runs if run[0] < run[1]]
+    if len(listed) <= _FEW_RUNS:
+        for first, end in listed:
+            chunks |= span(first, end)
+        return chunks
+    digits, covered = list[str](), 0
+    for first, end in sorted(listed):
+        if end > covered:
+            digits += "0" * (first - covered), "1" * (end - max(first, covered))
+            covered = end
+    return int("".join(digits)[::-1], 2)
 
 
 def runs(chunks: Chunks) -> Iterator[Run]:

@@ -30,7 +30,7 @@ Kind = Literal[
 
 class Event(Struct, frozen=True, omit_defaults=True, gc=False):
     number: int
-    """Counts up without gaps, across failovers."""
+    """Counts up without gaps across failovers, and jumps ahead after a forced recovery of the ledger."""
     at_s: float
     kind: Kind
     detail: str = ""
@@ -40,5 +40,13 @@ class Event(Struct, frozen=True, omit_defaults=True, gc=False):
     link: tuple[str, str] | None = None
     who: str | None = None
     estimate_s: float | None = None
+    term: int = 0
+    """The term of the leader that told it. Terms follow the clock, so they rise even if the ledger goes back."""
+
+    @property
+    def id(self) -> str:
+        """Names this event for good, even if a backup of the ledger is restored and its number is used again."""
+        return f"{self.term}-{self.number}" if self.term else str(self.number)
+
     cause: Cause | None = None
     """For `will_miss`, `at_risk`, `repaired` and `complete_late`: the facts that `detail` puts into words."""

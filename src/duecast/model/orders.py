@@ -18,6 +18,9 @@ Count = Annotated[int, Meta(ge=0, le=2**62)]
 KNOCK, INVITATION = "knock", "report"
 """A mover knocks, and a standby echoes that. A leader answers with an invitation, and a new one sends it unasked."""
 
+MAX_INVENTORY_BYTES = 1 << 20
+"""The largest message that a controller takes from a mover. A site with more to report sends several."""
+
 MOST_TROUBLES = 10
 """In one inventory."""
 MAX_FAILURES = 16
@@ -89,7 +92,7 @@ class Orders(Struct, frozen=True):
 class Holding(Struct, frozen=True, array_like=True, gc=False):
     """All that a site holds of one dataset, verified and durable. No runs means nothing."""
 
-    runs: tuple[tuple[ChunkNumber, ChunkNumber], ...]
+    runs: Annotated[tuple[tuple[ChunkNumber, ChunkNumber], ...], Meta(max_length=MAX_CHUNKS // 2)]
     landed: bool = False
     """The whole directory tree is in place: a replica, or the published original."""
     landed_s: float | None = None
@@ -121,8 +124,8 @@ class Inventory(Struct, frozen=True):
     number: Count
     """Counts up within a boot. After a gap the controller needs a full inventory."""
     full: bool
-    """If so, the site holds nothing else. If not, `holdings` has only the datasets that changed."""
-    holdings: dict[str, Holding]
+    """If so, the site holds nothing else, unless there is `more`. If not, `holdings` has only what has changed."""
+    holdings: dict[Annotated[str, Meta(max_length=64)], Holding]
     free_bytes: Count
     clock_s: float = 0.0
     """The mover's own date, from which the leader learns whether its clock is the odd one out."""
@@ -136,6 +139,8 @@ class Inventory(Struct, frozen=True):
     """Empty if the site has only one."""
     first_trouble: Count | None = None
     """Its number within the boot. They are repeated until orders confirm them, but an older mover sends each once."""
+    more: bool = False
+    """The next inventory goes on with this one's list. A full inventory ends with the first that has no more."""
     free_inodes: Count | None = None
     """None if the file system has no fixed number."""
     block_bytes: Annotated[int, Meta(ge=1, le=2**30)] = 4096

@@ -13,6 +13,9 @@ CLOCK_HEADER = "Duecast-Clock"
 LAST_CALL_HEADER = "Duecast-Last-Call"
 """Settings.last_call_s, so that a waiting client can raise a miss when no controller does."""
 
+RECOVERY_KEY = "recovery"
+"""The key in the ledger that holds the date of its last forced recovery, in milliseconds since 1970, as text."""
+
 ANSWER_S = 10.0
 """The first promise: every question is answered within this time."""
 HEDGE_S = 1.0

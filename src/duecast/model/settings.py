@@ -21,6 +21,11 @@ class Policy(Struct, frozen=True, kw_only=True):
     quota_bytes: dict[str, int] = {}
     """For each tenant, the most size times destinations that may be promised and not yet landed. `*` is any other."""
 
+    max_active: int = 50_000
+    """How many requests one tenant may have active. This and the next bound what a tenant takes of the ledger."""
+    max_datasets: int = 250_000
+    """How many datasets one tenant may have published."""
+
     def __post_init__(self) -> None:
         if not 0 <= self.urgent_share < 1:
             raise Invalid("policy.urgent_share", "must be at least 0 and below 1")

@@ -216,6 +216,8 @@ class Control:
             )
             await socket.send_bytes(protocol.encode(inventory))
             await asyncio.sleep(gap_s)
+            if inventory.more:
+                continue
             with contextlib.suppress(TimeoutError):  # the loop's clock is the monotonic one
                 async with asyncio.timeout_at(self._in_step(sent_s, gap_s, self._beat_s)) as waiting:
                     while await self.news.wait() and not self._core.has_urgent_news:

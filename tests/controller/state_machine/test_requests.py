@@ -10,7 +10,6 @@ from duecast.model.chunks import span
 from duecast.model.dataset import Dataset
 from duecast.model.errors import Conflict, Invalid, NotFound
 from duecast.model.orders import Holding, Inventory
-from duecast.model.settings import Settings
 from tests.controller.state_machine.stage import CALLER, START_S, Stage
 
 
@@ -166,13 +165,6 @@ def test_events_count_on_across_a_failover() -> None:
         (4, "leader"),
     ]
     assert [event.number for event in stage.core.events(3, 10)] == [4]
-
-
-def test_a_ledger_with_bookings_is_not_read_with_another_slot() -> None:
-    stage = Stage("a-b")
-    stage.promise("a", "b", 1, 120)
-    with pytest.raises(Invalid, match=r"settings\.slot"):
-        Core(stage.topology, Settings(slot_s=60), 9, stage.saved, stage.now_s)
 
 
 def test_records_of_another_format_are_not_read() -> None:

@@ -27,6 +27,7 @@ async def publish(leadership: Leadership, call: Call) -> bytes | None:
     site = publication.site
 
     async def work() -> bytes:
+        await leadership.decider.ask(call.token.name, lambda core, _: core.check_room_to_publish(call.token.tenant))
         dataset = await _ask_site(leadership, call, site, "/v1/publish", publication, Dataset)
 
         def enter(core: Core, now_s: float) -> DatasetView | None:
@@ -50,7 +51,9 @@ async def verify(leadership: Leadership, call: Call) -> bytes | None:
     site = call.path["site"]
 
     async def work() -> bytes:
-        view = await leadership.decider.ask(call.token.name, lambda core, _: core.dataset(call.path["dataset"]))
+        view = await leadership.decider.ask(
+            call.token.name, lambda core, _: core.dataset(call.path["dataset"], call.token.tenant)
+        )
         path = f"/v1/verify/{view.dataset.id}"
         return msgspec.json.encode(await _ask_site(leadership, call, site, path, None, Verification))
 

@@ -25,6 +25,7 @@ Decision = Callable[[Core, Call, float], object]
 Handler = Callable[[Leadership, Call], Awaitable[bytes]]
 Limit = Annotated[int, Meta(ge=1, le=1000)]
 
+_DATASETS_PER_TURN = 2000
 _CONFIRM_STEP_S = 0.01
 _PUT_OFF_STEP_S = 0.1
 
@@ -36,6 +37,11 @@ class RequestFilter(Struct, frozen=True, forbid_unknown_fields=True):
     label: Annotated[str, Meta(max_length=320, description="Written name, or name=value.")] | UnsetType = UNSET
     after: Annotated[api.Text, Meta(description="The `next` of the page before.")] | UnsetType = UNSET
     limit: Limit = 100
+
+
+class DatasetFilter(Struct, frozen=True, forbid_unknown_fields=True):
+    after: Annotated[api.Text, Meta(description="The id of the last dataset of the page before.")] = ""
+    limit: Annotated[Limit, Meta(description="Without it, all are listed.")] | UnsetType = UNSET
 
 
 class EventFilter(Struct, frozen=True, forbid_unknown_fields=True):
@@ -78,6 +84,26 @@ def _decided_once(decide: Decision) -> Handler:
 
 def _submit(core: Core, call: Call, now_s: float) -> api.RequestView:
     return core.submit(call.given, call.key or uuid.uuid4().hex, call.caller, now_s)
+
+
+def _list_requests(core: Core, call: Call, now_s: float) -> api.RequestPage:
+    return core.requests(now_s, tenant=call.token.tenant, **msgspec.to_builtins(call.given))
+
+
+async def _list_datasets(leadership: Leadership, call: Call) -> bytes:
+    """A long list is made in several turns, so that other callers are answered in between."""
+    after, limit, parts = call.given.after, call.given.limit or _DATASETS_PER_TURN, []
+
+    def page(core: Core, _now_s: float) -> list[api.DatasetView]:
+        return core.datasets(call.token.tenant, after, limit)
+
+    async with _as_one_decision():
+        while views := await leadership.decider.ask(call.token.name, page):
+            parts.append(msgspec.json.encode(views)[1:-1])
+            after = views[-1].dataset.id
+            if call.given.limit or len(views) < limit:
+                break
+    return b"[%s]" % b",".join(parts)
 
 
 def _cancel(core: Core, call: Call, now_s: float) -> api.RequestView:
@@ -178,7 +204,7 @@ OPERATIONS = (
     ),
     Operation(
         "list_requests", "GET", "/v1/requests", "viewer", "List requests, a page at a time.",
-        _decided(lambda core, call, now_s: core.requests(now_s, **msgspec.to_builtins(call.given))),
+        _decided(_list_requests),
         api.RequestPage, query=RequestFilter,
     ),
     Operation(
@@ -198,12 +224,12 @@ OPERATIONS = (
     ),
     Operation(
         "list_datasets", "GET", "/v1/datasets", "viewer", "List the datasets and their replicas.",
-        _decided(lambda core, _call, _now_s: core.datasets()),
-        list[api.DatasetView],
+        _list_datasets,
+        list[api.DatasetView], query=DatasetFilter,
     ),
     Operation(
         "get_dataset", "GET", "/v1/datasets/{dataset}", "viewer", "Show a dataset, by its name or its id.",
-        _decided(lambda core, call, _now_s: core.dataset(call.path["dataset"])),
+        _decided(lambda core, call, _now_s: core.dataset(call.path["dataset"], call.token.tenant)),
         api.DatasetView,
     ),
     Operation(

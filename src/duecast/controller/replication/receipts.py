@@ -9,10 +9,13 @@ from collections.abc import Callable, Mapping
 import msgspec
 
 from duecast.model.errors import Conflict, NotFound
+from duecast.model.fair_share import FairShare
 from duecast.model.protocol import KEY_HEADER
 
 PREFIX = "receipt/"
 KEPT = 4096
+"""How many small receipts are kept. Tokens share them fairly, and a large receipt counts as several."""
+RECEIPT_BYTES = 4096
 _REFUSALS = {kind.__name__: kind for kind in (Conflict, NotFound)}
 """These depend on the state, so they are kept too: a late copy must not do what the caller was told was not done."""
 
@@ -27,9 +30,17 @@ class _Receipt(msgspec.Struct, array_like=True, gc=False):
 class Receipts:
     def __init__(self, saved: Mapping[str, bytes], save: Callable[[str, bytes | None], None]) -> None:
         found = {key: msgspec.msgpack.decode(saved[key], type=_Receipt) for key in saved if key.startswith(PREFIX)}
-        self._receipts = dict(sorted(found.items(), key=lambda item: item[1].number))
+        self._receipts: dict[str, _Receipt] = {}
         self._number = max((receipt.number for receipt in found.values()), default=0)
-        self._save = save
+        self._save, self._share = save, FairShare[str](KEPT)
+        for ledger_key, receipt in sorted(found.items(), key=lambda item: item[1].number):
+            self._keep(ledger_key, receipt)
+
+    def _keep(self, ledger_key: str, receipt: _Receipt) -> None:
+        self._receipts[ledger_key] = receipt
+        for oldest in self._share.put(ledger_key.split("/")[1], ledger_key, 1 + len(receipt.answer) // RECEIPT_BYTES):
+            del self._receipts[oldest]
+            self._save(oldest, None)
 
     def once(self, who: str, key: str, fingerprint: str, command: Callable[[], bytes]) -> bytes:
         """The command's answer, or the one that it gave before."""
@@ -40,12 +51,8 @@ class Receipts:
                 receipt = _Receipt(self._number, fingerprint, command())
             except (Conflict, NotFound) as error:
                 receipt = _Receipt(self._number, fingerprint, str(error).encode(), type(error).__name__)
-            self._receipts[ledger_key] = receipt
             self._save(ledger_key, msgspec.msgpack.encode(receipt))
-            if len(self._receipts) > KEPT:
-                oldest = next(iter(self._receipts))
-                del self._receipts[oldest]
-                self._save(oldest, None)
+            self._keep(ledger_key, receipt)
         if receipt.fingerprint != fingerprint:
             raise Conflict(f"{KEY_HEADER}: {key!r} was used for a different call")
         if receipt.refusal:

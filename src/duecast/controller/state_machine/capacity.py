@@ -67,7 +67,7 @@ class LinkRecord(Struct, frozen=True):
         steps: list[tuple[float, int]] = []
         for time_s in [now_s, *sorted(edges)]:
             latest = (next((bps for start, end, bps in layer[::-1] if start <= time_s < end), None) for layer in layers)
-            rate_bps = min((bps for bps in latest if bps is not None), default=nominal_bps)
+            rate_bps = min([nominal_bps, *(bps for bps in latest if bps is not None)])
             rate_bps = rate_bps if self.measured_bps is None else min(rate_bps, self.measured_bps)
             if not steps or rate_bps != steps[-1][1]:
                 steps.append((time_s if steps else 0.0, rate_bps))

@@ -1,7 +1,10 @@
 """The commands and queries of the state machine. A command that raises has changed nothing."""
 
+import hashlib
+import sys
+from bisect import bisect_left
 from collections.abc import Mapping
-from itertools import islice
+from itertools import accumulate, islice
 from typing import NamedTuple
 
 import msgspec
@@ -13,7 +16,7 @@ from duecast.controller.state_machine.declaring import Declaring, links_of
 from duecast.controller.state_machine.doubt import Doubt
 from duecast.controller.state_machine.links import Links
 from duecast.controller.state_machine.order_book import OrderBook
-from duecast.controller.state_machine.records import Outbox, RequestRecord, check_compatible
+from duecast.controller.state_machine.records import Outbox, RequestRecord, check_format
 from duecast.controller.state_machine.replanning import Replanner
 from duecast.controller.state_machine.requests import Requests, age_rank
 from duecast.controller.state_machine.sites import Sites
@@ -32,6 +35,8 @@ from duecast.planner.state import Planner
 
 LONG_REPAIR_S = 4.0
 """A newcomer cannot wait for a repair that has taken this long. It gets the rounds that the repair cannot use."""
+MAX_PAGE_DESTINATIONS = 5000
+"""A page of requests ends early once it shows this many destinations, since each takes time to describe."""
 QUOTE = "quote"
 """Stands for the id of a dataset that is only a size."""
 
@@ -49,8 +54,8 @@ class Core:
     def __init__(
         self, topology: Topology, settings: Settings, term: int, saved: Mapping[str, bytes], now_s: float
     ) -> None:
-        self._topology, self._outbox = topology, Outbox(saved)
-        check_compatible(saved, settings, self._outbox)
+        self._topology, self._outbox = topology, Outbox(saved, term)
+        check_format(saved, settings, self._outbox)
         self.planner = planner = Planner(topology, settings, now_s)
         self._number = planner.backbone.site
         self._sites = Sites(planner, self._outbox, saved, now_s)
@@ -64,7 +69,7 @@ class Core:
         self._warnings = self._requests.warnings
         self._replanner = Replanner(planner, self._sites, self._capacity, self._orders, self._requests)
         self._answers = Answers(planner, self._capacity, self._sites, self._requests.by_id)
-        self._requests.restore(saved)
+        self._requests.restore(saved, now_s)
         self._links.changed(self._capacity.touched, now_s)
         self._outbox.tell(now_s, "leader", f"term {term} takes over {len(planner.promises)} active requests")
 
@@ -79,22 +84,28 @@ class Core:
 
     def submit(self, submission: api.Submission, key: str, caller: api.Caller, now_s: float) -> api.RequestView:
         body = msgspec.msgpack.encode(submission, order="deterministic")
+        digest = hashlib.sha256(body).digest()
         if record := self._requests.by_key.get((caller.tenant, key)):
-            if record.body != body:
+            if record.body not in (digest, body):
                 raise Conflict(f"Idempotency-Key: {key!r} was used for {record.id}, which asked for something else")
             return self._answer_again(record, now_s)
-        published = self._catalogue.find(submission.dataset)
+        if self._requests.active_count[caller.tenant] >= (limit := self.planner.settings.policy.max_active):
+            raise Conflict(f"tenant {caller.tenant} has {limit} active requests; wait, or raise policy.max_active")
+        published = self._catalogue.find(submission.dataset, caller.tenant)
+        source = published.publication(caller.tenant).source
+        self._catalogue.check_reported(published, source)
         dataset, id_ = published.dataset, self._requests.next_id()
-        names = destinations_in(submission, published.source, self._topology)
+        names = destinations_in(submission, source, self._topology)
         ask = Ask(id_, dataset, frozenset(self._number[name] for name in names), deadline_in(submission, now_s))
         answer = self._answer(ask, caller, now_s, dry_run=False)
-        record = RequestRecord(id_, key, body, caller, dataset, published.source, names, now_s, ask.deadline_s or now_s)
+        record = RequestRecord(id_, key, digest, caller, dataset, source, names, now_s, ask.deadline_s or now_s)
         record.labels = submission.labels
         if isinstance(answer, api.Refusal):
             record.state, record.refusal, record.ended_s = "refused", answer, now_s
         else:
             record.promised_s, record.deadline_s = answer, ask.deadline_s or answer
             self._replanner.note_promise()
+            self._catalogue.note_sites(published, names)
         self._requests.add(record, now_s)
         return self.request(id_, now_s)
 
@@ -147,7 +158,9 @@ class Core:
         return answer
 
     def remove_replica(self, dataset: str, site: str, caller: api.Caller, now_s: float) -> None:
-        self._catalogue.remove_replica(self._catalogue.find(dataset), site, caller, now_s)
+        self._catalogue.remove_replica(
+            self._catalogue.find(dataset, caller.tenant, of_anyone=True), site, caller, now_s
+        )
 
     # Reports from movers, and the passing of time.
 
@@ -186,6 +199,7 @@ class Core:
             self._doubt.begin(now_s)
             self._replanner.note_fault()
         self._links.check_confirmations(now_s)
+        self._catalogue.forget_orphans()
         self._requests.decide_inherited(now_s)
         self._warnings.end_doubts(now_s)
         self._warnings.make_last_calls(now_s, delay_s)
@@ -237,29 +251,39 @@ class Core:
 
     def requests(
         self, now_s: float, state: str | None = None, dataset: str | None = None, label: str | None = None,
-        after: str | None = None, limit: int = 100,
+        after: str | None = None, limit: int = 100, tenant: str = "default",
     ) -> api.RequestPage:  # fmt: skip
         """Newest first. `state` may also be `at_risk` or `will_miss`, and `label` is `name` or `name=value`."""
-        found = self._requests.select(state, dataset and self._catalogue.find(dataset).dataset.id, label)
+        found = self._requests.select(state, dataset and self.dataset(dataset, tenant).dataset.id, label)
         page = list(islice((each for each in found if not after or age_rank(each) < (len(after), after)), limit + 1))
+        limit = min(
+            limit, 1 + bisect_left(list(accumulate(len(each.destinations) for each in page)), MAX_PAGE_DESTINATIONS)
+        )
         views = (request_view(self.planner, self._orders.fill, record, now_s, hops=False) for record in page[:limit])
         return api.RequestPage(tuple(views), page[limit - 1].id if len(page) > limit else None)
 
     def has_reported(self, site: str, dataset: str) -> bool:
         """Whether the site's inventories show the dataset. `publish` takes that on trust, so ask this first."""
         state = self._sites[self._number[site]]
-        return dataset in state.landed or dataset in state.loose or dataset in state.removals
+        return (
+            dataset in state.landed or dataset in state.loose or dataset in state.unknown or dataset in state.removals
+        )
 
     def awaits_confirmation(self, change: api.CapacityChange, now_s: float) -> bool:
         """Whether the movers may still be sending faster than a change that was applied allows."""
         self._links.check_confirmations(now_s)
         return self._links.awaits_confirmation(links_of(self.planner, change))
 
-    def dataset(self, name_or_id: str) -> api.DatasetView:
-        return self._catalogue.view(self._catalogue.find(name_or_id))
+    def check_room_to_publish(self, tenant: str) -> None:
+        """Ask before a mover hashes anything, since it keeps a record of all that it has hashed."""
+        self._catalogue.check_room(tenant)
 
-    def datasets(self) -> list[api.DatasetView]:
-        return [self._catalogue.view(record) for record in self._catalogue.by_id.values()]
+    def dataset(self, name_or_id: str, tenant: str = "default") -> api.DatasetView:
+        return self._catalogue.view(self._catalogue.find(name_or_id, tenant, of_anyone=True), tenant)
+
+    def datasets(self, tenant: str = "default", after: str = "", limit: int = sys.maxsize) -> list[api.DatasetView]:
+        """Those of every tenant, in order of their ids."""
+        return [self._catalogue.view(record, tenant) for record in self._catalogue.page(after, limit)]
 
     def speaker(self, site: str) -> tuple[str, str | None]:
         """The mover that last reported for a site, and its boot."""

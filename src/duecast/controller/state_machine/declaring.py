@@ -25,6 +25,10 @@ class Declaring:
         self._planner, self._capacity, self._change, self._now_s = planner, capacity, change, now_s
         self.links, self._declaration = links_of(planner, change), _declaration(change, now_s)
         self._mends = 0
+        full_bps = max(planner.backbone.nominal_bps[link] for link in self.links)
+        if (change.rate_bps or 0) > full_bps:
+            limit = f"{format_rate(full_bps)} that the cluster file gives"
+            raise Invalid("rate_bps", f"is above the {limit}; if a link has become faster, change its rate there")
         if any(
             len(each.planned + each.failed) > MOST_DECLARATIONS for each in self._records(self._declaration).values()
         ):

@@ -58,7 +58,9 @@ class Obstacles:
         """A new leader knows what a site holds only once that has reported, and not who lost what before."""
         source = self._backbone.site.get(record.source)
         loser = self._sites.lost_last_copy.get(record.dataset.id, source)
-        if loser is None or self._sites.awaited or not lost & ~self._sites[loser].loose_chunks(record.dataset.id):
+        if loser is None and not self._sites.awaited:
+            return f"site {record.source} was removed from the cluster file with its chunks{NO_OTHER_COPY}"
+        if loser is None or self._sites.awaited or not lost & ~self._sites[loser].loose.get(record.dataset.id, 0):
             return record.obstacles.get(name)
         if record.dataset.id not in self._sites.lost_last_copy and NO_OTHER_COPY in record.obstacles.get(name, ""):
             return record.obstacles[name]

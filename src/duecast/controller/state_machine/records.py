@@ -1,8 +1,8 @@
 """What is saved in the ledger, and under which keys. Sites and links go by name, so the topology may grow."""
 
-from collections import deque
+from bisect import bisect_left, bisect_right
 from collections.abc import Iterator, Mapping
-from itertools import islice
+from operator import attrgetter
 from typing import Any, Literal, TypeVar
 
 import msgspec
@@ -13,21 +13,34 @@ from duecast.model.api import Caller, Refusal, RequestState
 from duecast.model.dataset import Dataset
 from duecast.model.errors import Invalid
 from duecast.model.events import Event, Kind
+from duecast.model.fair_share import FairShare
+from duecast.model.protocol import RECOVERY_KEY
 from duecast.model.settings import Settings
 from duecast.model.units import format_size
 from duecast.planner.graph.backbone import Backbone
 from duecast.planner.timetable.plans import LINK, ROUND, Plan, Promise
 
 FORMAT = 1
-MOST_EVENTS = 100_000
+MAX_EVENTS = 100_000
+"""How many of the cluster's own events are kept: warnings, completions, and changes of sites and leaders."""
+MAX_CALLERS_EVENTS = 50_000
+"""How many events are kept of those that a token or a mover can cause at will. Tokens and movers share them fairly."""
 
 Table = Literal["cluster", "dataset", "request", "plan", "link", "site", "event", "unacknowledged", "troubles", "doubt"]
 _T = TypeVar("_T")
+_NUMBER = attrgetter("number")
 
 
 class ClusterRecord(Struct, frozen=True):
     format: int
     round_s: float
+
+
+class PublicationRecord(Struct, frozen=True, array_like=True):
+    """Where and when one tenant last published a dataset."""
+
+    source: str
+    published_s: float
 
 
 class DatasetRecord(Struct):
@@ -36,13 +49,25 @@ class DatasetRecord(Struct):
     published_s: float
     removals: list[str] = []
     """Sites that are to delete their replica, and have not yet reported that they did."""
+    publications: dict[str, PublicationRecord] = {}
+    """For each tenant that has published this content. `source` and `published_s` repeat those of the first."""
+    unowned: bool = True
+    """It was published before datasets had tenants, so that every tenant may use its name."""
+    sites: list[str] | None = None
+    """Every site at which it was ever published or promised, or None if an earlier version did not note them."""
+    removed: bool = False
+    """A replica has been removed, so the record goes when no site holds it any more."""
+
+    def publication(self, tenant: str) -> PublicationRecord:
+        """The tenant's own publication, or else the first."""
+        return self.publications.get(tenant) or PublicationRecord(self.source, self.published_s)
 
 
 class RequestRecord(Struct, omit_defaults=True):
     id: str
     key: str
     body: bytes
-    """As it was submitted, to tell a retry from a reused key."""
+    """The hash of the submission, to tell a retry from a reused key. Earlier versions saved the submission itself."""
     caller: Caller
     dataset: Dataset
     source: str
@@ -63,6 +88,8 @@ class RequestRecord(Struct, omit_defaults=True):
     """Until then, destinations without a plan are only at risk."""
     state: RequestState = "active"
     ended_s: float | None = None
+    dropped: dict[str, str] = {}
+    """The destinations that the cluster file no longer has, each with the sentence that tells the user so."""
 
     @property
     def due_s(self) -> float:
@@ -75,7 +102,7 @@ class RequestRecord(Struct, omit_defaults=True):
 
     @property
     def waiting(self) -> list[str]:
-        return [site for site in self.destinations if site not in self.completed_s]
+        return [site for site in self.destinations if site not in self.completed_s and site not in self.dropped]
 
 
 class PlanRecord(Struct, frozen=True):
@@ -87,25 +114,26 @@ class PlanRecord(Struct, frozen=True):
     end_round: int
     cause: str
     causes: dict[str, str] = {}
+    round_s: float | None = None
+    """The length of the rounds that it counts in. Earlier versions saved that once, in the `ClusterRecord`."""
 
 
-def plan_record(promise: Promise, backbone: Backbone) -> PlanRecord:
+def plan_record(promise: Promise, backbone: Backbone, round_s: float) -> PlanRecord:
     plan = promise.plan
     links, rows = sorted(plan.routes), plan.bookings.copy()
     origin = int(plan.first_round) if links else 0
     rows[:, LINK], rows[:, ROUND] = np.searchsorted(links, rows[:, LINK]), rows[:, ROUND] - origin
     served, ends = [backbone.names[site] for site in sorted(plan.served)], [backbone.ends[link] for link in links]
     causes = {backbone.names[site]: cause for site, cause in promise.causes.items() if site in promise.destinations}
-    return PlanRecord(ends, origin, rows.T.astype("<i4").tobytes(), served, promise.end_round, promise.cause, causes)
+    bookings = rows.T.astype("<i4").tobytes()
+    return PlanRecord(ends, origin, bookings, served, promise.end_round, promise.cause, causes, round_s)
 
 
 def plan_from(record: PlanRecord, backbone: Backbone) -> Plan:
-    if gone := [ends for ends in record.links if ends not in backbone.link]:
-        raise Invalid("links", f"promises still use {'-'.join(gone[0])}; declare its capacity 0 before removing it")
     rows = np.ascontiguousarray(np.frombuffer(record.bookings, "<i4").reshape(4, -1).T, np.int64)
     rows[:, LINK] = np.array([backbone.link[ends] for ends in record.links], np.int64)[rows[:, LINK]]
     rows[:, ROUND] += record.origin
-    return Plan(rows, frozenset(backbone.site[name] for name in record.served))
+    return Plan(rows, frozenset(backbone.site[name] for name in record.served if name in backbone.site))
 
 
 def saved_in(saved: Mapping[str, bytes], table: Table, kind: type[_T]) -> Iterator[tuple[str, _T]]:
@@ -117,11 +145,18 @@ def saved_in(saved: Mapping[str, bytes], table: Table, kind: type[_T]) -> Iterat
 class Outbox:
     """What has changed since the last drain, and the recent events."""
 
-    def __init__(self, saved: Mapping[str, bytes]) -> None:
-        self._recent = deque(event for _, event in saved_in(saved, "event", Event))
+    def __init__(self, saved: Mapping[str, bytes], term: int) -> None:
+        self._term = term
+        self._recent: list[Event] = []
+        """In order of their numbers."""
+        self._own, self._callers = FairShare[int](MAX_EVENTS), FairShare[int](MAX_CALLERS_EVENTS)
         self._changed: dict[str, Struct | None] = {}
         self._fresh: list[Event] = []
         self._held: dict[str, Event] = {}
+        for event in sorted((event for _, event in saved_in(saved, "event", Event)), key=_NUMBER):
+            self._keep(event)
+        # A recovered ledger may have lost events, and with them requests, whose numbers must not be used again.
+        self._lowest_number = int(saved.get(RECOVERY_KEY, b"1"))
 
     def save(self, table: Table, name: str, record: Struct | None) -> None:
         """None deletes. The record is encoded as it is at the next drain."""
@@ -129,15 +164,15 @@ class Outbox:
 
     @property
     def next_event(self) -> int:
-        return self._recent[-1].number + 1 if self._recent else 1
+        return max(self._lowest_number, self._recent[-1].number + 1 if self._recent else 1)
 
     def tell(self, at_s: float, kind: Kind, detail: str, **about: Any) -> None:
         self.release(about.get("request", ""))
-        self._append(Event(self.next_event, at_s, kind, detail, **about))
+        self._append(Event(self.next_event, at_s, kind, detail, term=self._term, **about))
 
     def hold(self, at_s: float, kind: Kind, detail: str, request: str, **about: Any) -> None:
         """Keeps a request's first event back until it is released, or until there is other news of that request."""
-        self._held[request] = Event(0, at_s, kind, detail, request=request, **about)
+        self._held[request] = Event(0, at_s, kind, detail, request=request, term=self._term, **about)
 
     def is_held(self, request: str) -> bool:
         return request in self._held
@@ -148,17 +183,21 @@ class Outbox:
             self._append(msgspec.structs.replace(event, number=self.next_event, at_s=at_s))
 
     def _append(self, event: Event) -> None:
-        self._recent.append(event)
         self._fresh.append(event)
         self.save("event", f"{event.number:012}", event)
-        if len(self._recent) > MOST_EVENTS:
-            self.save("event", f"{self._recent.popleft().number:012}", None)
+        self._keep(event)
+
+    def _keep(self, event: Event) -> None:
+        self._recent.append(event)
+        reporter = event.link or event.site if event.kind in ("site_trouble", "capacity_measured") else None
+        share = self._callers if event.who or reporter else self._own
+        for number in share.put((event.who, reporter), event.number):
+            del self._recent[bisect_left(self._recent, number, key=_NUMBER)]
+            self.save("event", f"{number:012}", None)
 
     def events(self, after: int, limit: int) -> list[Event]:
-        newer = min(len(self._recent), max(0, self._recent[-1].number - after)) if self._recent else 0
-        if newer < len(self._recent) // 2:  # most readers are near the end
-            return list(islice(reversed(self._recent), newer))[::-1][:limit]
-        return list(islice(self._recent, len(self._recent) - newer, len(self._recent) - newer + limit))
+        start = bisect_right(self._recent, after, key=_NUMBER)
+        return self._recent[start : start + limit]
 
     def drain_changes(self) -> dict[str, bytes | None]:
         changes = {key: msgspec.msgpack.encode(record) if record else None for key, record in self._changed.items()}
@@ -170,12 +209,11 @@ class Outbox:
         return events
 
 
-def check_compatible(saved: Mapping[str, bytes], settings: Settings, outbox: Outbox) -> None:
-    """Refuse to misread a ledger: bookings are counted in rounds, so a round must keep its length."""
-    own = ClusterRecord(FORMAT, settings.round_s)
-    for _, record in saved_in(saved, "cluster", ClusterRecord):
+def check_format(saved: Mapping[str, bytes], settings: Settings, outbox: Outbox) -> None:
+    """Refuses a ledger that it would misread, and marks a new one with its format."""
+    records = [record for _, record in saved_in(saved, "cluster", ClusterRecord)]
+    for record in records:
         if record.format != FORMAT:
             raise Invalid("ledger", f"it has format {record.format}, and this controller reads format {FORMAT}")
-        if record != own and any(key.startswith("plan/") for key in saved):
-            raise Invalid("settings.slot", f"a round must stay {record.round_s} s long while requests are active")
-    outbox.save("cluster", "format", own)
+    if not records:
+        outbox.save("cluster", "format", ClusterRecord(FORMAT, settings.round_s))

@@ -1,23 +1,35 @@
 """The life of a request after its answer: complete, cancelled or forgotten. What goes wrong is for `warning`."""
 
-from collections import Counter, defaultdict, deque
+from collections import Counter, OrderedDict, defaultdict
 from collections.abc import Iterator, Mapping
+
+import msgspec
 
 from duecast.controller.state_machine.doubt import Doubt
 from duecast.controller.state_machine.order_book import OrderBook
-from duecast.controller.state_machine.records import Outbox, PlanRecord, RequestRecord, plan_from, plan_record, saved_in
+from duecast.controller.state_machine.records import (
+    ClusterRecord,
+    Outbox,
+    PlanRecord,
+    RequestRecord,
+    plan_from,
+    plan_record,
+    saved_in,
+)
 from duecast.controller.state_machine.sites import Sites
 from duecast.controller.state_machine.unacknowledged import Unacknowledged
 from duecast.controller.state_machine.warning import Warnings
 from duecast.model.api import Refusal, RequestState
-from duecast.model.errors import Invalid
+from duecast.model.fair_share import FairShare
 from duecast.model.orders import Duty, Holding
 from duecast.model.units import format_duration
 from duecast.planner.state import Planner
 from duecast.planner.timetable.plans import Promise
 
-MOST_ENDED = 100_000
-"""Requests that are remembered after their end, however young."""
+MAX_ENDED_BYTES, MAX_REFUSED_BYTES = 100_000_000, 20_000_000
+"""The ledger's space for accepted requests that have ended, and for refused ones. Tokens share each fairly."""
+MIN_RECORD_BYTES = 1000
+"""A smaller record counts as this large, which bounds their number too."""
 LAPSED = Refusal(
     "no_plan_found", "the leader failed before it could answer, and its first rounds have passed; ask again"
 )
@@ -43,15 +55,23 @@ class Requests:
         self.owed_bytes: Counter[str] = Counter()
         """For each tenant, size times the destinations that have not landed."""
         self.warnings = Warnings(planner, sites, orders, outbox, doubt, self.by_id)
-        self._ended: deque[RequestRecord] = deque()
+        self.active_count: Counter[str] = Counter()
+        """For each tenant, how many of its requests are active."""
+        self._ended: OrderedDict[str, RequestRecord] = OrderedDict()
+        """In the order in which they ended."""
+        self._accepted, self._refused = FairShare[str](MAX_ENDED_BYTES), FairShare[str](MAX_REFUSED_BYTES)
 
-    def restore(self, saved: Mapping[str, bytes]) -> None:
+    def restore(self, saved: Mapping[str, bytes], now_s: float) -> None:
+        """The cluster file may have changed since these were saved. What it no longer allows is lost capacity."""
+        first_round_s = next((each.round_s for _, each in saved_in(saved, "cluster", ClusterRecord)), 0.0)
         plans = dict(saved_in(saved, "plan", PlanRecord))
         for record in sorted((record for _, record in saved_in(saved, "request", RequestRecord)), key=age_rank):
             self._remember(record)
             if record.state == "active":
                 self._sites.pinned[record.dataset.id] = (0, 0)
-                self._planner.restore(promise := self._promise_from(record, plans[record.id]))
+                self._drop_removed_destinations(record, now_s)
+                plan = plans[record.id]
+                self._planner.restore(promise := self._promise_from(record, plan, plan.round_s or first_round_s))
                 self._assume_holdings(promise)
                 # What a plan implies cannot show that any of it is done. Sifting them all took a third of a takeover.
                 if promise.plan.served <= promise.destinations and record.dataset.id not in self.active:
@@ -64,20 +84,45 @@ class Requests:
                     self._orders.withheld[record.id] = record.dataset.id
                 else:
                     self.warnings.watch(record)
-        self._ended = deque(sorted(self._ended, key=lambda record: record.ended_s or 0))
+        ended = (record for record in self.by_id.values() if record.state != "active")
+        for record in sorted(ended, key=lambda record: record.ended_s or 0):
+            self._retire(record, len(saved[f"request/{record.id}"]))
+        for record in [self.by_id[id_] for id_ in self._planner.promises if self.by_id[id_].dropped]:
+            self._end_if_done(record, now_s)
 
     def next_id(self) -> str:
         """The number of the request's first event, unless that of an earlier request is still held back."""
         newest = next(reversed(self.by_id), "r0")
         return f"r{max(self._outbox.next_event, int(newest[1:]) + 1):06}"
 
-    def _promise_from(self, record: RequestRecord, plan: PlanRecord) -> Promise:
-        if gone := [site for site in (*record.destinations, *plan.served) if site not in self._number]:
-            raise Invalid("sites", f"request {record.id} still needs {gone[0]}; cancel it before removing the site")
+    def _drop_removed_destinations(self, record: RequestRecord, now_s: float) -> None:
+        for site in record.waiting:
+            if site not in self._number:
+                if record.id in self._unacknowledged.inherited:  # that site can never say whether it had begun
+                    self._unacknowledged.acknowledge(record.id)
+                    self._unacknowledged.accept(record, now_s, due_soon=False)
+                record.dropped[site] = record.warned[site] = cause = f"site {site} was removed from the cluster file"
+                self._outbox.tell(now_s, "will_miss", cause, request=record.id, site=site)
+                self._save(record)
+
+    def _promise_from(self, record: RequestRecord, plan: PlanRecord, saved_round_s: float) -> Promise:
+        """A plan that makes no sense with this cluster file is discarded, and the first repair looks for another."""
+        backbone, settings = self._planner.backbone, self._planner.settings
         destinations = frozenset(self._number[site] for site in record.waiting)
-        causes = {self._number[site]: cause for site, cause in plan.causes.items()}
-        booked = plan_from(plan, self._planner.backbone)
-        return Promise(record.id, record.dataset, destinations, plan.end_round, booked, plan.cause, causes=causes)
+        promise = Promise(record.id, record.dataset, destinations, plan.end_round)
+        if saved_round_s != settings.round_s:
+            lag_s = record.due_s - (plan.end_round + 1) * saved_round_s
+            promise.end_round = settings.round_at(record.due_s - max(0, lag_s)) - 1
+            promise.cause = "the length of a slot was changed in the cluster file"
+        elif gone := [ends for ends in plan.links if ends not in backbone.link]:
+            sites = [f"site {site}" for site in gone[0] if site not in self._number]
+            promise.cause = f"{(sites or ['link ' + '-'.join(gone[0])])[0]} was removed from the cluster file"
+        else:
+            promise.plan, promise.cause = plan_from(plan, backbone), plan.cause
+            promise.causes = {self._number[site]: cause for site, cause in plan.causes.items() if site in self._number}
+            return promise
+        self._outbox.save("plan", record.id, plan_record(promise, backbone, settings.round_s))
+        return promise
 
     def _assume_holdings(self, promise: Promise) -> None:
         """A plan that passed the checker says what sites held: all that they send or need, and are not to receive."""
@@ -101,6 +146,7 @@ class Requests:
             self._unacknowledged.accept(record, now_s, due_soon=self._orders.hasten(self._planner.promises[record.id]))
         else:
             self._tell_refused(record, now_s)
+            self._retire(record)
 
     def _tell_refused(self, record: RequestRecord, now_s: float) -> None:
         assert record.refusal
@@ -126,11 +172,25 @@ class Requests:
 
     def _remember(self, record: RequestRecord) -> None:
         self.by_id[record.id] = self.by_key[record.caller.tenant, record.key] = record
-        if record.state != "active":
-            self._ended.append(record)
+
+    def _retire(self, record: RequestRecord, size_bytes: int = 0) -> None:
+        """Keeps a request that has ended, in place of the oldest ones of the token that takes the most space."""
+        self._ended[record.id] = record
+        weight = max(MIN_RECORD_BYTES, size_bytes or len(msgspec.msgpack.encode(record)))
+        share = self._refused if record.state == "refused" else self._accepted
+        for id_ in share.put(record.caller, record.id, weight):
+            self._forget(id_)
+
+    def _forget(self, id_: str) -> None:
+        record = self._ended.pop(id_)
+        self._accepted.discard(id_)
+        self._refused.discard(id_)
+        del self.by_id[id_], self.by_key[record.caller.tenant, record.key]
+        self._outbox.save("request", id_, None)
 
     def _activate(self, record: RequestRecord) -> None:
         self.active[record.dataset.id].append(record)
+        self.active_count[record.caller.tenant] += 1
         self._orders.pin(record.dataset, self._planner.holdings[record.dataset.id])
         for site in record.waiting:
             self._owe(record, site, 1)
@@ -150,14 +210,15 @@ class Requests:
         """Its plan is new: save it, and have the orders follow."""
         backbone = self._planner.backbone
         if save:
-            self._outbox.save("plan", promise.id, plan_record(promise, backbone))
+            self._outbox.save("plan", promise.id, plan_record(promise, backbone, self._planner.settings.round_s))
         self._orders.pin(promise.dataset, (backbone.heads[link] for link in promise.plan.routes))
         self._orders.list_bookings(promise)
 
     def landed(self, dataset: str, site: str, holding: Holding, now_s: float) -> None:
         """A replica that is older than a request may have been deleted or edited, so only the mover's word counts."""
-        for record in list(self.active.get(dataset, ())):
-            if record.id in holding.checked_for and site in record.waiting:
+        checked_for = set(holding.checked_for)
+        for record in list(self.active.get(dataset, ()) if checked_for else ()):
+            if record.id in checked_for and site in record.waiting:
                 record.completed_s[site] = at_s = max(record.submitted_s, min(holding.landed_s or now_s, now_s))
                 record.warned.pop(site, None)
                 record.obstacles.pop(site, None)
@@ -170,9 +231,14 @@ class Requests:
                 self._sites.stale_datasets.add(dataset)
                 self._owe(record, site, -1)
                 self._save(record)
-                if len(record.completed_s) == len(record.destinations):
-                    late = max(record.completed_s.values()) > record.due_s
-                    self.end(record, "complete_late" if late else "complete", now_s)
+                self._end_if_done(record, now_s)
+
+    def _end_if_done(self, record: RequestRecord, now_s: float) -> None:
+        if len(record.completed_s) == len(record.destinations):
+            self.end(record, "complete_late" if max(record.completed_s.values()) > record.due_s else "complete", now_s)
+        elif record.dropped and not record.waiting:
+            self._outbox.tell(now_s, "cancelled", next(iter(record.dropped.values())), request=record.id)
+            self.end(record, "cancelled", now_s)
 
     def end(self, record: RequestRecord, state: RequestState, now_s: float) -> None:
         record.state, record.ended_s, dataset = state, now_s, record.dataset.id
@@ -180,7 +246,8 @@ class Requests:
         self._orders.list_bookings(promise)
         self._outbox.save("plan", record.id, None)
         self._save(record)
-        self._ended.append(record)
+        self._retire(record)
+        self.active_count[record.caller.tenant] -= 1
         self.active[dataset] = [each for each in self.active[dataset] if each is not record]
         for site in record.waiting:
             self._owe(record, site, -1)
@@ -194,10 +261,8 @@ class Requests:
         for record in [record for record in self.warnings.troubled.values() if record.due_s + keep_s < now_s]:
             self._outbox.tell(now_s, "cancelled", f"still not landed {format_duration(keep_s)} late", request=record.id)
             self.end(record, "cancelled", now_s)
-        while self._ended and (len(self._ended) > MOST_ENDED or (self._ended[0].ended_s or 0) + keep_s < now_s):
-            record = self._ended.popleft()
-            del self.by_id[record.id], self.by_key[record.caller.tenant, record.key]
-            self._outbox.save("request", record.id, None)
+        while self._ended and ((oldest := next(iter(self._ended.values()))).ended_s or 0) + keep_s < now_s:
+            self._forget(oldest.id)
 
     def select(self, state: str | None, dataset: str | None, label: str | None) -> Iterator[RequestRecord]:
         """Newest first."""

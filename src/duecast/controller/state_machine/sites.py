@@ -21,8 +21,8 @@ TAKEOVER_S, LONGEST_TAKEOVER_S = 3.0, 5.0
 """How long a new leader waits for sites to report before it plans without them. Longer while they keep coming."""
 STRAGGLE_S = 1.0
 """After the last that came. If nine in ten are in, the rest get no more: every answer waits meanwhile."""
-MOST_UNKNOWN = 10_000
-"""Datasets that a site holds and the catalogue lacks."""
+MAX_UNKNOWN = 10_000
+"""How many datasets are remembered that a site holds and the catalogue lacks. The newest may be being published."""
 LONGEST_BOOT = 200
 
 
@@ -51,8 +51,12 @@ class SiteState:
     movers: tuple[MoverState, ...] = ()
     datasets: set[str] = field(default_factory=set)
     landed: set[str] = field(default_factory=set)
-    loose: dict[str, Holding] = field(default_factory=dict)
+    loose: dict[str, Chunks] = field(default_factory=dict)
     """What it holds that nothing pins. It may be deleting those at this moment, so no plan may rely on them."""
+    unknown: dict[str, Holding] = field(default_factory=dict)
+    """What it has in one piece of datasets that are not in the catalogue, the most recently reported last."""
+    unlisted: set[str] | None = None
+    """While a full inventory is arriving in pages: what the site was thought to hold, and has not yet listed."""
     removals: set[str] = field(default_factory=set)
     unpacking_bytes: int = 0
     """Space that landing its promised datasets will take."""
@@ -61,12 +65,12 @@ class SiteState:
     def has_reported(self) -> bool:
         return self.boot is not None
 
-    def loose_chunks(self, dataset: str) -> Chunks:
-        return _chunks_in(self.loose[dataset]) if dataset in self.loose else 0
+    def holds_any(self, dataset: str) -> bool:
+        return dataset in self.datasets or dataset in self.loose or dataset in self.unknown
 
-
-def _chunks_in(holding: Holding) -> Chunks:
-    return from_runs(run for run in holding.runs if run[0] < run[1])
+    @property
+    def has_listed_all(self) -> bool:
+        return self.has_reported and self.unlisted is None
 
 
 class Change(NamedTuple):
@@ -104,6 +108,10 @@ class Sites:
     def __getitem__(self, site: int) -> SiteState:
         return self._states[site]
 
+    def is_silent(self, site: int) -> bool:
+        """Whether the site may hold something that this leader has not heard of."""
+        return site in self._planner.down or not self._states[site].has_listed_all
+
     def was_away(self, site: int) -> bool:
         """Ask before taking its report."""
         return site in self._planner.down or (site in self.awaited and site in self._missed)
@@ -140,17 +148,34 @@ class Sites:
             self._outbox.tell(now_s, "site_up", f"site {inventory.site} is back", site=inventory.site)
         if inventory.troubles:
             self._tell_troubles(site, inventory, now_s)
-        earlier = loose = state.loose
-        if inventory.full:
-            earlier = dict.fromkeys(sorted({*state.datasets, *state.loose, *state.removals}), Holding(()))
-        reported = earlier | inventory.holdings
-        holdings = {dataset: holding for dataset, holding in reported.items() if dataset in known}
-        # It reports a dataset only when that changes, so one that is published later must be remembered until then.
-        unknown = ((dataset, holding) for dataset, holding in reported.items() if holding.runs and dataset not in known)
-        state.loose = dict(islice(unknown, MOST_UNKNOWN))
+        loose = sorted(state.loose.keys() & self.pinned.keys())
+        holdings = self._reported(state, inventory, known, loose)
         losses = [self._hold(site, known[dataset], holding) for dataset, holding in holdings.items()]
-        regained = any(dataset in self.pinned and dataset in state.datasets for dataset in loose)
-        return Change(holdings, any(losses), regained)
+        return Change(holdings, any(losses), not state.datasets.isdisjoint(loose))
+
+    def _reported(
+        self, state: SiteState, inventory: Inventory, known: Mapping[str, DatasetRecord], loose: list[str]
+    ) -> dict[str, Holding]:
+        """The holdings of known datasets that this inventory states or implies, or that need a second look."""
+        if inventory.full:
+            state.unlisted, state.unknown = {*state.datasets, *state.loose, *state.removals}, {}
+        # A site reports a dataset only when that changes, so what has been pinned or published since is taken anew.
+        unlisted = state.unlisted or ()
+        reported = {each: Holding(tuple(runs(state.loose[each]))) for each in loose if each not in unlisted}
+        reported |= {each: state.unknown[each] for each in sorted(state.unknown.keys() & known.keys())}
+        if state.unlisted is not None:
+            state.unlisted.difference_update(inventory.holdings)
+            if not inventory.more:
+                reported, state.unlisted = dict.fromkeys(sorted(state.unlisted), Holding(())) | reported, None
+        reported |= inventory.holdings
+        for dataset, holding in reported.items():
+            state.loose.pop(dataset, None)
+            state.unknown.pop(dataset, None)
+            if dataset not in known and len(holding.runs) == 1:
+                state.unknown[dataset] = Holding(holding.runs, holding.landed, holding.landed_s)
+        for dataset in list(islice(state.unknown, max(0, len(state.unknown) - MAX_UNKNOWN))):
+            del state.unknown[dataset]
+        return {dataset: holding for dataset, holding in reported.items() if dataset in known}
 
     def _tell_troubles(self, site: int, inventory: Inventory, now_s: float) -> None:
         troubles, boot, first = (
@@ -173,7 +198,7 @@ class Sites:
 
     def _hold(self, site: int, record: DatasetRecord, holding: Holding) -> bool:
         dataset, state = record.dataset, self._states[site]
-        chunks = _chunks_in(holding) & dataset.whole
+        chunks = from_runs(holding.runs) & dataset.whole
         landed = holding.landed and chunks == dataset.whole
         if dataset.id in state.removals:
             if not chunks:
@@ -182,7 +207,7 @@ class Sites:
                 self._outbox.save("dataset", dataset.id, record)
             chunks = 0
         elif chunks and not landed and not (dataset.id in self.pinned and state.obeying >= self.pinned[dataset.id]):
-            state.loose[dataset.id], chunks = holding, 0
+            state.loose[dataset.id], chunks = chunks, 0
         before = self._planner.holdings[dataset.id].get(site, 0)
         self.assume(site, dataset.id, chunks)
         (state.landed.add if landed and chunks else state.landed.discard)(dataset.id)
@@ -197,7 +222,7 @@ class Sites:
         for site, chunks in list(self._planner.holdings[dataset].items()):
             state = self._states[site]
             if dataset not in state.landed and state.has_reported:
-                state.loose[dataset] = Holding(tuple(runs(chunks)))
+                state.loose[dataset] = chunks
                 self.assume(site, dataset, 0)
 
     def assume(self, site: int, dataset: str, chunks: int) -> None:
@@ -223,7 +248,7 @@ class Sites:
         """Whether the planner knows all that it holds: it has not fallen quiet, nor just restarted."""
         state = self._states[site]
         quiet = state.heard_s < self._checked_s - 2 * self._planner.settings.heartbeat_s
-        return not quiet and not any(dataset in self.pinned for dataset in state.loose)
+        return not quiet and state.unlisted is None and state.loose.keys().isdisjoint(self.pinned.keys())
 
     def find_silent(self, now_s: float) -> list[int]:
         """Mark the sites that have fallen silent as down, and return them."""

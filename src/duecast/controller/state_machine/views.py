@@ -30,7 +30,7 @@ def request_view(planner: Planner, fill: Fill, record: RequestRecord, now_s: flo
         promised=as_datetime(record.promised_s) if record.promised_s else None,
         destinations=tuple(
             _waiting(planner, fill, record, name, times, now_s)
-            if promise and name not in record.completed_s
+            if promise and name not in record.completed_s and name not in record.dropped
             else _ended(record, name)
             for name in record.destinations
         ),
@@ -42,6 +42,10 @@ def request_view(planner: Planner, fill: Fill, record: RequestRecord, now_s: flo
 
 
 def _ended(record: RequestRecord, name: str) -> DestinationView:
+    if name in record.dropped:
+        return DestinationView(
+            name, "will_miss" if record.state == "active" else "cancelled", 0, detail=record.dropped[name]
+        )
     if (completed_s := record.completed_s.get(name)) is None:
         return DestinationView(name, "cancelled", 0, detail="refused" if record.refusal else "")
     state: DestinationState = "complete" if completed_s <= record.due_s else "complete_late"

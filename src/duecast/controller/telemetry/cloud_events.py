@@ -13,7 +13,7 @@ def encode(event: Event, ledger_prefix: str) -> bytes:
     subject = event.request or event.site or "/".join(event.link or ())
     envelope = {
         "specversion": "1.0",
-        "id": str(event.number),
+        "id": event.id,
         "source": f"/{ledger_prefix.strip('/')}",
         "type": f"duecast.{event.kind}",
         "time": as_datetime(event.at_s),

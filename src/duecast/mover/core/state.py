@@ -6,10 +6,11 @@ always the mover's own monotonic clock.
 
 import math
 
+from msgspec.msgpack import encode
 from msgspec.structs import replace
 
 from duecast.model.errors import Invalid
-from duecast.model.orders import Holding, Inventory, Orders, Pull, rate_at
+from duecast.model.orders import MAX_INVENTORY_BYTES, Holding, Inventory, Orders, Pull, rate_at
 from duecast.model.settings import Settings
 from duecast.mover.core.callers import Callers
 from duecast.mover.core.clock import MAX_CLOCK_S, LeaderClock
@@ -21,6 +22,9 @@ from duecast.mover.core.stock import Stock, Stored
 from duecast.mover.core.timing import Timing
 from duecast.mover.core.troubles import Troubles
 from duecast.mover.core.turns import Turns
+
+PAGE_BYTES = MAX_INVENTORY_BYTES // 8
+"""An inventory takes no further holding once it is this large. That leaves room for the largest single holding."""
 
 
 def _check(orders: Orders) -> None:
@@ -66,6 +70,7 @@ class MoverCore:
         self._land_again_s: dict[str, float] = {}
         self._removals: set[str] = set()  # one that finds a landing under way waits for its end
         self._changed: set[str] = set()
+        self._unlisted: list[str] = []  # what is left for the next pages of an inventory, the most pressing last
         self._troubles = Troubles()
         self._reports, self._new_rates = 0, False
         self._slow: set[str] = set()
@@ -210,14 +215,24 @@ class MoverCore:
 
     def inventory(self, *, full: bool, free_bytes: int, date_s: float, now_s: float) -> Inventory:
         """Each must be sent. After any that may have been lost, send a full one."""
-        datasets = [dataset for dataset, stock in self.stocks.items() if stock.held] if full else sorted(self._changed)
-        holdings = {dataset: self._holding(dataset) for dataset in datasets}
+        if full:  # what promises depend on goes first
+            duties = {duty.dataset.id for duty in self.orders.duties} if self.orders else set()
+            held = [dataset for dataset, stock in self.stocks.items() if stock.held]
+            self._unlisted = sorted(held, key=lambda each: self.stocks[each].landed and each not in duties)[::-1]
+        else:
+            self._unlisted += sorted(self._changed, reverse=True)
+        holdings, size_bytes = {}, 0
+        while self._unlisted and size_bytes < PAGE_BYTES:
+            dataset = self._unlisted.pop()
+            holdings[dataset] = self._holding(dataset)
+            size_bytes += len(dataset) + len(encode(holdings[dataset]))
         measured_bps, (first_trouble, troubles) = self._measurements(now_s), self._troubles.send(afresh=full)
         self._changed.clear()
         self._reports, self._new_rates, self._new_loss = self._reports + 1, False, False
         obeying = self.obeying  # saved ones too, or all its chunks would count as lost for a moment after a restart
         head = self.site, self._boot, self._reports, full
-        return Inventory(*head, holdings, free_bytes, date_s, obeying, measured_bps, troubles, (), first_trouble)
+        tail = measured_bps, troubles, (), first_trouble
+        return Inventory(*head, holdings, free_bytes, date_s, obeying, *tail, more=bool(self._unlisted))
 
     def _measurements(self, now_s: float) -> dict[str, int]:
         readings = {name: inlet.take_measurement(now_s) for name, inlet in self.intake.inlets.items()}
