@@ -1,5 +1,6 @@
 """`duecast lab`: a whole cluster on this machine, to play with, to replay a scenario on, or to watch."""
 
+import re
 import shutil
 import time
 from pathlib import Path
@@ -7,6 +8,7 @@ from typing import TYPE_CHECKING
 
 import click
 
+from duecast.cli.exits import Exit
 from duecast.cli.options import EXISTING_FILE, FOLDER
 from duecast.model.errors import Invalid
 from duecast.model.scenario import parse_scenario
@@ -81,6 +83,35 @@ def replay(
         shutil.copyfile(run.history, history)
     click.echo(f"\nThe run is in {run.path}.\n", err=True)
     tell_verdict(audit_run(run.path))
+
+
+@lab.command()
+@click.argument("seeds", nargs=-1, required=True)
+@click.option("--jobs", type=click.IntRange(1), default=1, help="Seeds to run at once. Each wants four cores.")
+@click.option("--short", is_flag=True, help="A little of every kind of use, as in the tests.")
+@click.option("--folder", type=FOLDER, default="search.run", show_default=True, help="For the evidence of failures.")
+@_loopback_option
+def search(seeds: tuple[str, ...], jobs: int, short: bool, folder: Path, loopback: bool) -> None:
+    """Play random legal workloads with no faults, and look for a broken promise.
+
+    SEEDS are numbers, or ranges such as 1-200. Each takes about two minutes. Exits with 1 if any destination is late.
+    """
+    from duecast.lab import guide
+    from duecast.lab.search import report
+
+    numbers = dict.fromkeys(seed for text in seeds for seed in _parse_seeds(text))
+    guide.compile_planner()
+    verdicts = list(report.search(numbers, folder, jobs=jobs, short=short, shaped=not loopback))
+    report.print_summary(verdicts)
+    if any(verdict.failures for verdict in verdicts):
+        raise SystemExit(Exit.ERROR)
+
+
+def _parse_seeds(text: str) -> range:
+    found = re.fullmatch(r"(\d{1,9})(?:-(\d{1,9}))?", text)
+    if not found or not (seeds := range(int(found[1]), int(found[2] or found[1]) + 1)):
+        raise Invalid("SEEDS", f"{text!r} is neither a number nor a range such as 1-200")
+    return seeds
 
 
 @lab.command()

@@ -33,8 +33,7 @@ def started(topology: Topology, settings: Settings, folder: Path | None, *, shap
             console.print(f"NOT SHAPED ({lab.why_not_shaped}): all is on loopback, with pacing alone.", style="yellow")
         else:
             console.print("shaped by the kernel.")
-        with console.status("Loading the planner. The first time it is compiled, which takes a minute or so."):
-            subprocess.run([sys.executable, "-c", _COMPILE], check=False)  # once, not by three controllers at once
+        compile_planner()
         with console.status("Starting the daemons."):
             lab.start()
         daemons = f"{len(lab.names.members)} ledger members, {len(lab.names.controllers)} controllers and the movers"
@@ -43,6 +42,12 @@ def started(topology: Topology, settings: Settings, folder: Path | None, *, shap
             yield lab
         finally:
             console.print("Ending the lab. With many files on its disks that takes a while.", style="dim")
+
+
+def compile_planner() -> None:
+    """Does it once, rather than leave it to three controllers at the same time."""
+    with console.status("Loading the planner. The first time it is compiled, which takes a minute or so."):
+        subprocess.run([sys.executable, "-c", _COMPILE], check=False)
 
 
 def show_way_in(lab: Lab) -> None:

@@ -1,0 +1,1 @@
+"""Looks for broken promises in random legal use of a real cluster, with no faults. See docs/search.md."""
