@@ -14,6 +14,8 @@ import tomli_w
 
 from duecast.lab.records import read_record
 from duecast.model.errors import Conflict, Invalid
+from duecast.model.resources import Space
+from duecast.mover.core.space import Footprint
 from duecast.mover.store.buckets.client import Bucket
 from duecast.mover.store.interface import Damaged
 from tests.cluster.fixtures import Labs, backbone, eventually
@@ -37,7 +39,7 @@ def test_a_bucket_that_garbles_what_it_is_given_gets_no_marker(
                 copy.land(1.0)
         assert not site.has_appeared(copy.location)
         assert site.files(land(site, original).location) == {"file": b"right"}
-        assert copy.used_bytes == 0
+        assert copy.footprint == Footprint(Space(4 * 4096, 5))  # its folder, manifest, held, origin and listing
         assert json.loads(weed.get(f"{copy.location}.complete"))["id"] == copy.stored.dataset.id
         weed.delete(f"{copy.location}.complete")
         assert (copy.has_vanished(), lacking(copy)) == (True, 1)

@@ -196,7 +196,8 @@ async def test_a_site_keeps_within_its_space(tmp_path: Path) -> None:
         dataset = await rig.publish_noise("a", 10 * CHUNK_BYTES)
         await rig.order("b", dataset, "a")
         await until(lambda: "full" in rig.troubles("b"))
-        assert (rig.held("b", dataset), rig.inventories["b"][-1].free_bytes) == (span(0, 4), 50_000)
+        used_bytes = (3 + 98) * 4096  # its folder, its manifest, its set of held chunks, and the chunks
+        assert (rig.held("b", dataset), rig.inventories["b"][-1].free_bytes) == (span(0, 4), 450_000 - used_bytes)
         await rig.order("b")
         await until(lambda: rig.inventories["b"][-1].free_bytes == 450_000)
     finally:

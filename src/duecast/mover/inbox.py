@@ -20,9 +20,8 @@ MAX_WAITING_BYTES = 64 << 20
 
 
 class Inbox:
-    def __init__(self, keeper: Keeper, space_bytes: int | None) -> None:
-        self._keeper, self._core, self._space_bytes = keeper, keeper.core, space_bytes
-        self.free_bytes = 0
+    def __init__(self, keeper: Keeper) -> None:
+        self._keeper, self._core = keeper, keeper.core
         self.listeners: list[Callable[[str], None]] = []
         """Each is called with a dataset of which a chunk has been written."""
         self._arrivals: dict[str, dict[int, Arrival]] = {}
@@ -33,6 +32,10 @@ class Inbox:
         self._committing = 0  # so many of them are being committed beside the writer
         self._paused_until_s = 0.0
         self._work, self._drained = asyncio.Event(), asyncio.Event()
+
+    @property
+    def free_bytes(self) -> int:
+        return self._core.space.vacancy.free_bytes
 
     def put(self, claim: Claim, piece: Piece) -> None:
         dataset = claim.stock.dataset.id
@@ -47,6 +50,7 @@ class Inbox:
         self._waiting_bytes += len(piece.data)
         if piece.last:
             self._unsettled_bytes += claim.size_bytes
+            self._core.intake.small_writes += claim.is_small
             self._unsettled_s.append(time.monotonic())
             self._tell_room()
         if piece.last or self._waiting_bytes >= BLOCK_BYTES:
@@ -112,10 +116,7 @@ class Inbox:
 
     async def count_space(self) -> None:
         """Call it often: others may use the disk too."""
-        free_bytes = await on(self._keeper.threads.read, self._keeper.store.free_bytes)
-        if self._space_bytes is not None:
-            free_bytes = min(free_bytes, self._space_bytes - sum(c.used_bytes for c in self._keeper.copies.values()))
-        self.free_bytes = max(0, free_bytes)
+        await self._keeper.count_space()
         self._tell_room()
         if self._core.intake.short_of_room and time.monotonic() > self._paused_until_s + self._core.timing.stall_s:
             self._keeper.trouble(f"the store is full: {format_size(self.free_bytes)} is left, and chunks are waiting")
@@ -126,9 +127,8 @@ class Inbox:
     def _settle(self, arrival: Arrival) -> None:
         claim, keeper = arrival.claim, self._keeper
         self._unsettled_bytes -= claim.size_bytes
+        self._core.intake.small_writes -= claim.is_small
         self._unsettled_s.popleft()
-        if not arrival.error and not arrival.corrupt:
-            self.free_bytes = max(0, self.free_bytes - claim.size_bytes)
         if not self._is_wanted(arrival):
             if claim.chunk == MANIFEST and arrival.copy:
                 keeper.take_in(arrival.copy)  # so that the next orders free it

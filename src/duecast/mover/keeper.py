@@ -12,11 +12,12 @@ from weakref import WeakSet
 from duecast.model.chunks import Chunks
 from duecast.model.dataset import Dataset
 from duecast.model.errors import Conflict, Invalid, NotFound
+from duecast.mover.core.speedometer import Work
 from duecast.mover.core.state import MoverCore
 from duecast.mover.core.turns import Turns
 from duecast.mover.record import Record
-from duecast.mover.scheduler import Scheduler
-from duecast.mover.store.interface import Copy, Damaged, Overtaken, Store
+from duecast.mover.scheduler import Scheduler, give_way, timed_s
+from duecast.mover.store.interface import BLOCK_BYTES, Copy, Damaged, Overtaken, Store
 
 log = logging.getLogger(__name__)
 _T = TypeVar("_T")
@@ -48,6 +49,11 @@ def on(pool: ThreadPoolExecutor, work: Callable[[], _T]) -> asyncio.Future[_T]:
     return asyncio.get_running_loop().run_in_executor(pool, work)
 
 
+def _has_vanished(copy: Copy) -> bool:
+    give_way()
+    return copy.has_vanished()
+
+
 class Keeper:
     def __init__(
         self, core: MoverCore, store: Store, record: Record, threads: Threads, tasks: asyncio.TaskGroup
@@ -57,6 +63,7 @@ class Keeper:
         self.listeners: list[Callable[[str], None]] = []
         """Each is called with a dataset whose holding may have changed."""
         self._checking: set[Copy] = set()
+        self._building: set[Copy] = set()  # their landings have begun
         self._freed: WeakSet[Copy] = WeakSet()
         self._troubled_s: dict[str, float] = {}
 
@@ -94,6 +101,7 @@ class Keeper:
         stock = self.core.stocks.get(dataset)
         if stock and (lost := stock.held & ~stored.held):
             self._note_loss(copy, lost)
+        self.core.takes(dataset, copy.footprint)
         self.core.holds(stored)
         self.changed(dataset)
 
@@ -123,7 +131,7 @@ class Keeper:
         copy = self.copies.get(dataset)
         if copy is None or not copy.stored.kept:
             raise NotFound(f"{self.core.site} has no replica of {dataset[:12]!r}")
-        await self.threads.jobs.run(partial(copy.verify, copy.stored.dataset.whole))
+        await self._hash(copy, copy.stored.dataset.whole)
         self.refresh(copy)
         stored = copy.stored  # chunks that have been fetched again are held, but not yet in the tree
         return max(stored.dataset.chunks - stored.held.bit_count(), int(not stored.landed)), copy.location
@@ -136,7 +144,7 @@ class Keeper:
     async def look_over(self, needed: set[str]) -> None:
         """Notices trees that were deleted, and needed ones that are back: an original may be the only copy there is."""
         kept = [copy for copy in self.copies.values() if copy.stored.kept]
-        vanished = await self.threads.jobs.run(lambda: {copy for copy in kept if copy.has_vanished()})
+        vanished = await self.threads.jobs.run(lambda: set(filter(_has_vanished, kept)))
         for copy in kept:
             dataset, held, *_ = copy.stored
             if copy in vanished:
@@ -165,24 +173,44 @@ class Keeper:
             self.spawn(self._check(copy, chunks)).add_done_callback(lambda _: self._checking.remove(copy))
 
     async def _check(self, copy: Copy, chunks: Chunks) -> None:
-        await self._attempt(copy, "verify", self.threads.jobs.run(partial(copy.verify, chunks)))
+        await self._attempt(copy, "verify", self._hash(copy, chunks))
+
+    async def _hash(self, copy: Copy, chunks: Chunks) -> None:
+        _, took_s = await self.threads.jobs.run(partial(timed_s, partial(copy.verify, chunks)))
+        dataset = copy.stored.dataset
+        # Small files cost less to read than to create, and would pass for quick hashing.
+        is_plain = dataset.packed_bytes + dataset.files * BLOCK_BYTES < dataset.bytes_in(chunks)
+        if is_plain and copy.stored.landed and not copy.in_bucket:
+            self.core.speedometer.observe(Work(hash_bytes=dataset.bytes_in(chunks)), took_s)
+
+    async def count_space(self) -> None:
+        for copy in list(self._building):
+            if self.copies.get(dataset := copy.stored.dataset.id) is copy:
+                self.core.takes(dataset, copy.footprint)
+        growth = self.core.space.growth
+        self.core.space.counted(await on(self.threads.read, self.store.vacancy), growth)
 
     async def land(self, dataset: str) -> None:
         copy = self.copies[dataset]
-        was_landed, sure = copy.stored.landed, False
+        (description, _, was_landed, was_kept), sure, took_s = copy.stored, False, 0.0
 
         def work() -> None:
-            nonlocal sure
-            sure = copy.land(self.core.settings.last_call_s / 4)
+            nonlocal sure, took_s
+            self._building.add(copy)
+            sure, took_s = timed_s(partial(copy.land, self.core.settings.last_call_s / 4))
             if sure and not was_landed:
                 self.record.complete(copy)
                 log.info("landed %s", copy.location)
 
         await self._attempt(copy, "land", self.threads.jobs.run(work, dataset))
+        self._building.discard(copy)
+        if sure and copy.has_replica and not was_kept and not copy.in_bucket:
+            self.core.speedometer.observe(Work(1, description.files, description.packed_bytes), took_s)
         self.core.landing_ended(dataset, time.monotonic(), sure=sure)
 
     def free(self, dataset: str) -> None:
         copy = self.copies.pop(dataset, None)
+        self.core.space.forget(dataset)
         self.changed(dataset)
         if copy is None:
             return

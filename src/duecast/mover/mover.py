@@ -11,6 +11,7 @@ from duecast.config import Cluster
 from duecast.model.errors import Invalid
 from duecast.model.orders import Orders
 from duecast.mover import saved_orders
+from duecast.mover.calibration import calibrate
 from duecast.mover.control import Control
 from duecast.mover.core.instructions import Free, HangUp, Instruction, Land, LastCall, Scheduled, Send
 from duecast.mover.dialer import Dialer
@@ -28,13 +29,14 @@ BUSY_CPU = 0.7
 
 class Mover:
     recovery_s = 5.0
-    """How long a start waits for everything to be hashed again. What is left by then is hashed in the background."""
+    """How long a start waits for everything to be hashed again, and for the probe. The rest goes on meanwhile."""
     saving_gap = 0.5
     """Between two savings of the orders, as a share of `stall_s`."""
 
     def __init__(self, cluster: Cluster, keeper: Keeper, dialer: Dialer) -> None:
         self._cluster, self._keeper, self._core = cluster, keeper, keeper.core
-        self._inbox = Inbox(keeper, cluster.space_bytes(self._core.site))
+        self._core.space.limit_bytes = cluster.space_bytes(self._core.site)
+        self._inbox = Inbox(keeper)
         self._control = Control(self._core, self._inbox, dialer, self._obey, len(cluster.sites))
         self._server = Server(cluster, dialer.mover, keeper, self._control, self._status)
         self._receivers = {
@@ -60,7 +62,9 @@ class Mover:
             self._act()
 
     async def _recover(self) -> None:
-        await self._keeper.recover(self.recovery_s)
+        keeper, until_s = self._keeper, time.monotonic() + self.recovery_s
+        await keeper.recover(self.recovery_s)
+        await calibrate(keeper, until_s - time.monotonic())
         await self._inbox.count_space()
         await self._restore_orders()
 
@@ -172,6 +176,7 @@ class Mover:
             "through": self._control.through,
             "obeying": core.obeying,
             "free_bytes": self._inbox.free_bytes,
+            "speeds": core.speedometer.speeds,
             "will_miss": [
                 call
                 for call in core.last_calls.raised.values()

@@ -57,9 +57,22 @@ def give_way(step_bytes: int = 0) -> None:
         job.stepped_s = time.monotonic()
 
 
-def work_clock_s() -> float:
-    """A clock that stands still while this thread's job waits for a turn."""
-    return time.monotonic() - (_own.job.waited_s if _own.job else 0.0)
+def timed_s(work: Callable[[], _T]) -> tuple[_T, float]:
+    """Also returns how long it took, leaving out its waits for turns and its `spare_time`."""
+    job = _own.job or _Runner(None)
+    began_s = time.monotonic() - job.waited_s
+    return work(), time.monotonic() - job.waited_s - began_s
+
+
+@contextmanager
+def spare_time(limit_s: float) -> Iterator[Callable[[], bool]]:
+    """For optional work, which nobody has booked. Gives a test of whether it must end: another promise may wait."""
+    job, began_s = _own.job or _Runner(None), time.monotonic()
+    waited_s = job.waited_s
+    try:
+        yield lambda: job.is_awaited or time.monotonic() - began_s > limit_s
+    finally:
+        job.waited_s = waited_s + time.monotonic() - began_s
 
 
 class Lock:

@@ -46,7 +46,7 @@ def flipped(data: bytes, offset: int) -> bytes:
 
 def test_what_is_published_arrives_and_is_left_alone(site: FolderSite, other: FolderSite) -> None:
     published = site.publish(FILES)
-    assert (published.location, published.used_bytes) == (f"{site.root}/set", 0)
+    assert (published.location, published.footprint.replica.size_bytes) == (f"{site.root}/set", 0)
     assert site.store.publish(f"{site.root}/set/", None, CHUNK_BYTES) is published
     assert other.files(land(other, published).location) == FILES
     site.store.remove(published)

@@ -50,7 +50,7 @@ def test_publishing_copies_nothing_and_a_single_file_has_a_known_overhead(store:
     dataset = published.stored.dataset
     assert (dataset.name, dataset.size_bytes) == ("one.bin", 1_000_000 + overhead_bytes("one.bin"))
     assert sum(path.stat().st_size for path in root.parent.glob("source/**/*") if path.is_file()) < 1000
-    assert (published.used_bytes, dataset.packed_bytes) == (0, 0)
+    assert (published.footprint.replica.size_bytes, dataset.packed_bytes) == (0, 0)
 
 
 @pytest.mark.parametrize("tiny_files", [None, 0, 300])

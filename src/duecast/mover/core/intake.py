@@ -20,6 +20,8 @@ from duecast.mover.core.timing import Timing
 from duecast.mover.manifest import HASH_BYTES, MAX_MANIFEST_BYTES
 from duecast.mover.protocol import MANIFEST, Ask, Cancel, Have, Pace, Pong, ToSender, Watch
 
+MAX_SMALL_AHEAD = 64
+"""The store writes in order of arrival, so a booking that is due waits behind no more small datasets than this."""
 LAG_FADE = 0.97
 """With every tick: a lag is half forgotten in about a quarter of a slot."""
 
@@ -36,6 +38,8 @@ class Intake:
         self.short_of_room = False
         self.disk_behind = False
         """Work ahead then waits, since it would take the disk's time from bookings that are due."""
+        self.small_writes = 0
+        """Claims that are `is_small`, have arrived, and wait for the store."""
         self.lag_s = 0.0
         """How late this mover has lately been in its own work. Bookings are asked for that much sooner."""
         self.received_bytes = 0
@@ -201,7 +205,8 @@ class Intake:
 
     def _ask_next(self, inlet: Inlet, now_s: float) -> bool:
         # The room that lag adds is for due bookings alone, so that they never queue behind much work ahead.
-        due_only = self.disk_behind or not inlet.has_room(0.0, now_s)
+        small = self.small_writes + sum(claim.is_small and not claim.overdue for claim in self._claims.values())
+        due_only = self.disk_behind or small >= MAX_SMALL_AHEAD or not inlet.has_room(0.0, now_s)
         picked = inlet.picker.pick(lambda fetch: self._first_available(inlet, fetch), due_only=due_only)
         if picked is None:
             return False

@@ -18,6 +18,8 @@ from duecast.mover.core.instructions import Free, Instruction, Land
 from duecast.mover.core.intake import Intake
 from duecast.mover.core.last_calls import LastCalls
 from duecast.mover.core.schedule import Schedule
+from duecast.mover.core.space import Footprint, StoreSpace
+from duecast.mover.core.speedometer import Speedometer
 from duecast.mover.core.stock import Stock, Stored
 from duecast.mover.core.timing import Timing
 from duecast.mover.core.troubles import Troubles
@@ -57,6 +59,7 @@ class MoverCore:
         self.intake = Intake(list(neighbours), settings, self.stocks, self._out, now_s)
         self.callers = Callers(settings)
         self.turns = Turns(self._due_s, self.timing.blocked_s)
+        self.space, self.speedometer = StoreSpace(), Speedometer()
         self.movers: tuple[str, ...] = ()
         """Those of the site that are at work, if it has several. `rank` is this one's place among them."""
         self.rank = 0
@@ -181,6 +184,12 @@ class MoverCore:
             stock.received_bytes = {chunk: got for chunk, got in stock.received_bytes.items() if stock.lacks(chunk)}
         self._land_if_whole(dataset)
 
+    def takes(self, dataset: str, footprint: Footprint) -> None:
+        """Call before `holds`, and from time to time while a tree is built."""
+        if footprint != self.space.footprints.get(dataset):
+            self.space.note(dataset, footprint)
+            self._changed.add(dataset)
+
     def landing_ended(self, dataset: str, now_s: float, *, sure: bool = True) -> None:
         """Call `holds` first. Unless that says that it has landed, and the store is `sure`, it is tried again later."""
         requests, stock = self._landing.pop(dataset), self.stocks[dataset]
@@ -232,7 +241,9 @@ class MoverCore:
         obeying = self.obeying  # saved ones too, or all its chunks would count as lost for a moment after a restart
         head = self.site, self._boot, self._reports, full
         tail = measured_bps, troubles, (), first_trouble
-        return Inventory(*head, holdings, free_bytes, date_s, obeying, *tail, more=bool(self._unlisted))
+        inventory = Inventory(*head, holdings, free_bytes, date_s, obeying, *tail, more=bool(self._unlisted))
+        _, free_inodes, block_bytes = self.space.vacancy
+        return replace(inventory, free_inodes=free_inodes, block_bytes=block_bytes, speeds=self.speedometer.speeds)
 
     def _measurements(self, now_s: float) -> dict[str, int]:
         readings = {name: inlet.take_measurement(now_s) for name, inlet in self.intake.inlets.items()}
@@ -243,7 +254,8 @@ class MoverCore:
 
     def _holding(self, dataset: str) -> Holding:
         stock = self.stocks.get(dataset)
-        return stock.holding() if stock else Holding(())
+        holding, footprint = stock.holding() if stock else Holding(()), self.space.footprints.get(dataset)
+        return replace(holding, allocated=footprint.allocated) if footprint and holding.runs else holding
 
     def _tidy(self, orders: Orders) -> None:
         duties = {duty.dataset.id: duty.dataset for duty in orders.duties}

@@ -75,5 +75,10 @@ class Claim:
     """Any other link may take it over. Until one does it goes on, so a sole holder is never given up."""
 
     @property
+    def is_small(self) -> bool:
+        """It is a manifest or a whole dataset, which costs the store far more than its size suggests."""
+        return self.chunk == MANIFEST or self.stock.dataset.chunks == 1
+
+    @property
     def left_bytes(self) -> int:
         return max(0, self.size_bytes - self.offset)

@@ -37,6 +37,8 @@ class Job:
     """When it began its present step. Infinity while it waits for a turn."""
     bulk: bool = False
     """Its last step was a large block, which needs little of the interpreter. Small files need all of it."""
+    is_awaited: bool = False
+    """Another promised job has had to wait for it."""
 
 
 class Turns:
@@ -89,6 +91,7 @@ class Turns:
                 self._started.add(job)
                 chosen.append(job)
                 if not self._is_blocked(job, now_s):
+                    job.is_awaited |= job is not self._promised[-1]
                     break
         return chosen
 

@@ -2,7 +2,6 @@
 
 import functools
 import os
-import shutil
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from pathlib import Path
@@ -33,11 +32,7 @@ class SharedStore(DiskStore):
 
     def __init__(self, folder: Path, roots: Sequence[Path], buckets: "Buckets | None") -> None:
         super().__init__(folder, roots, buckets)
-        self._real = folder.resolve()
         self._spool: Spool[tuple[SharedCopy, int]] = Spool(lambda key: key[0].needs(key[1]))
-
-    def free_bytes(self) -> int:
-        return shutil.disk_usage(self._real).free
 
     def release(self) -> None:
         """Call when no thread uses it any more."""

@@ -2,14 +2,13 @@
 
 import os
 import threading
-import time
 from contextlib import suppress
 from pathlib import Path
 
 from duecast.model.chunks import Chunks
 from duecast.model.errors import Invalid
 from duecast.mover.manifest import Manifest
-from duecast.mover.scheduler import Lock
+from duecast.mover.scheduler import Lock, spare_time
 from duecast.mover.store.checking import as_damage, damaged_among
 from duecast.mover.store.files import move_folder, sync_path
 from duecast.mover.store.held import Held, HeldChunks, Premises
@@ -46,6 +45,8 @@ class DiskCopy(HeldChunks):
         damaged = damaged_among(chunks, self, tree.read, self._landing.is_set, tree.block_bytes)
         if self.has_replica and not tree.has_its_shape():
             damaged |= 1 << self.dataset.chunks - 1  # it stands for the shape, as it holds the listing's end
+        if self._replica_space is None and self.has_replica and not damaged:
+            self._replica_space = tree.space()
         gone = self.has_replica and not tree.exists()
         with self._lock:
             self.check_in_use()  # or a removal would pass for damage
@@ -80,14 +81,14 @@ class DiskCopy(HeldChunks):
 
     def _build(self, check_s: float) -> None:
         self._fingerprint = None
-        if damaged := self._gather() or self._check_again(time.monotonic() + check_s):
+        if damaged := self._gather() or self._check_again(check_s):
             self.discard(damaged)
         elif url := self._home.url:
             self._upload(url)
         else:
-            with self._scratch() as staged:
+            with self._scratch() as staged, self._tally_tree() as tally:
                 self._parts.forget_names()
-                build_tree(staged, self.manifest, self._parts.paths())
+                build_tree(staged, self.manifest, self._parts.paths(), tally)
                 self._put_in_place(staged)
             self._note_fingerprint()  # only now, since deleting the parts has changed the ctimes
 
@@ -101,6 +102,7 @@ class DiskCopy(HeldChunks):
                 return
             self._save(self._held.in_parts, 0)
             self._home.move_to_replica()
+            self._count_tree_as_replica()
             if os.path.lexists(self.replica):
                 move_folder(self.replica, replaced)
             self.replica.parent.mkdir(exist_ok=True)
@@ -154,11 +156,12 @@ class DiskCopy(HeldChunks):
         if tree := self._home.tree:
             tree.index()  # now, or with millions of files the first neighbour to ask would give up waiting
 
-    def _check_again(self, until_s: float) -> Chunks:
+    def _check_again(self, check_s: float) -> Chunks:
         """The pack and the listing are read anyway, and always checked. Segments are, as far as time allows."""
         in_segments = (1 << self._parts.pack_offset // self.dataset.chunk_bytes) - 1
         damaged = damaged_among(self.dataset.whole & ~in_segments, self, self._parts.read)
-        return damaged | damaged_among(in_segments, self, self._parts.read, lambda: time.monotonic() > until_s)
+        with spare_time(check_s) as is_over:
+            return damaged | damaged_among(in_segments, self, self._parts.read, is_over)
 
     def _gather(self) -> Chunks:
         """Copies what is good in a damaged tree to the parts. Returns the chunks that proved not to be."""

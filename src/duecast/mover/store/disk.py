@@ -6,12 +6,12 @@ scrap/                whatever is half made or half deleted; emptied at every st
 removals/             replicas that are still to be deleted from a bucket
 crew/                 only if several movers share the store; see `crew.seat`
 orders                the last orders
+costs                 how long each kind of local work takes here; delete it to have them probed again
 format-1              an empty file, whose name gives the version of all this
 """
 
 import fcntl
 import os
-import shutil
 import threading
 import uuid
 from collections.abc import Iterator, Sequence
@@ -23,9 +23,19 @@ from blake3 import blake3
 
 from duecast.config import Cluster, is_bucket_url
 from duecast.model.errors import Conflict, Invalid
+from duecast.mover.core.space import Vacancy
 from duecast.mover.manifest import HASH_BYTES, Manifest, decode_manifest
 from duecast.mover.store.copy import DiskCopy
-from duecast.mover.store.files import DAMAGE, delete_tree, move_folder, opened, replace_file, sync_path, write_all
+from duecast.mover.store.files import (
+    DAMAGE,
+    delete_tree,
+    move_folder,
+    opened,
+    replace_file,
+    sync_path,
+    vacancy_of,
+    write_all,
+)
 from duecast.mover.store.held import Premises
 from duecast.mover.store.interface import Copy
 from duecast.mover.store.survey import Hasher, confine, survey
@@ -96,7 +106,8 @@ class DiskStore:
 
     def __init__(self, folder: Path, roots: Sequence[Path], buckets: "Buckets | None") -> None:
         self._folder, self._roots, self._buckets = folder, roots, buckets
-        self._premises = Premises(folder, self.scratch, buckets)
+        self._real = folder.resolve()  # a lead's door may be shut at any time
+        self._premises = Premises(folder, self.scratch, buckets, vacancy_of(self._real).block_bytes)
         self._copies: dict[str, DiskCopy] = {}
         self._scrap: list[Path] = []
         self._lock = threading.Lock()
@@ -174,17 +185,20 @@ class DiskStore:
     def try_buckets_again(self) -> list[str]:
         return self._buckets.try_again() if self._buckets else []
 
-    def free_bytes(self) -> int:
-        return shutil.disk_usage(self._folder).free
+    def vacancy(self) -> Vacancy:
+        return vacancy_of(self._real)
 
     def load_orders(self) -> bytes | None:
-        path = self._folder / "orders"
-        saved = path.read_bytes() if path.exists() else b""
-        # With a flipped bit in its term, a mover could ignore every leader for ever.
-        return saved[HASH_BYTES:] if saved[:HASH_BYTES] == blake3(saved[HASH_BYTES:]).digest() else None
+        return self._load("orders")
 
     def save_orders(self, data: bytes) -> None:
-        replace_file(self._folder / "orders", blake3(data).digest() + data)
+        self._save("orders", data)
+
+    def load_costs(self) -> bytes | None:
+        return self._load("costs")
+
+    def save_costs(self, data: bytes) -> None:
+        self._save("costs", data)
 
     @contextmanager
     def scratch(self) -> Iterator[Path]:
@@ -194,6 +208,15 @@ class DiskStore:
             yield path
         finally:
             self._scrap.append(path)
+
+    def _load(self, name: str) -> bytes | None:
+        path = self._folder / name
+        saved = path.read_bytes() if path.exists() else b""
+        # With a flipped bit in the term of its orders, a mover could ignore every leader for ever.
+        return saved[HASH_BYTES:] if saved[:HASH_BYTES] == blake3(saved[HASH_BYTES:]).digest() else None
+
+    def _save(self, name: str, data: bytes) -> None:
+        replace_file(self._folder / name, blake3(data).digest() + data)
 
     def _survey(self, path: str, name: str | None, chunk_bytes: int, listing: Path) -> Tree:
         if not is_bucket_url(path):

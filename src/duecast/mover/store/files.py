@@ -9,6 +9,7 @@ from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
+from duecast.mover.core.space import Vacancy
 from duecast.mover.scheduler import give_way
 from duecast.mover.store.interface import Damaged
 
@@ -52,6 +53,16 @@ def read_exactly(path: Path | bytes, offset: int, size_bytes: int, folder: int |
     if len(data) != size_bytes:
         raise Damaged(f"{os.fsdecode(path)!r} is too short, or is no longer a file")
     return data
+
+
+def disk_bytes(found: os.stat_result) -> int:
+    return 512 * found.st_blocks
+
+
+def vacancy_of(path: Path) -> Vacancy:
+    """What is left for an ordinary user."""
+    found = os.statvfs(path)
+    return Vacancy(found.f_bavail * found.f_frsize, found.f_favail if found.f_files else None, found.f_frsize)
 
 
 def write_all(file: int, data: bytes | memoryview, offset: int) -> None:

@@ -9,12 +9,14 @@ A tree is never written to. If it is damaged, the chunks that are fetched again 
 
 import os
 from collections.abc import Callable, Iterator
-from contextlib import AbstractContextManager
+from contextlib import AbstractContextManager, contextmanager
 from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, NamedTuple
 
 from duecast.model.chunks import Chunks
+from duecast.model.resources import Space
+from duecast.mover.core.space import NOTHING, Footprint
 from duecast.mover.core.stock import Stored
 from duecast.mover.manifest import Manifest
 from duecast.mover.scheduler import Lock
@@ -28,12 +30,17 @@ if TYPE_CHECKING:
     from duecast.mover.store.buckets.shelf import Buckets
 
 
+BOOKKEEPING_INODES = 3
+"""A dataset's folder, its manifest and `held`."""
+
+
 class Premises(NamedTuple):
     """What a store gives each of its copies."""
 
     folder: Path
     scratch: Callable[[], AbstractContextManager[Path]]
     buckets: "Buckets | None"
+    block_bytes: int
 
 
 class Held(NamedTuple):
@@ -54,6 +61,10 @@ class HeldChunks:
         self._held = Held()  # replaced whole, so it is read unlocked
         self._set_bytes = -(-self.dataset.chunks // 8)
         self._lock = Lock()
+        self._block_bytes = store.block_bytes
+        self._bookkeeping_bytes = sum(map(self._in_blocks, (1, len(manifest.encode()), 2 * self._set_bytes)))
+        self._half_built = NOTHING
+        self._replica_space: Space | None = None  # not known after a start, until the replica has been verified
 
     def load(self) -> None:
         self._home.load()
@@ -79,9 +90,17 @@ class HeldChunks:
         return tree is not None and tree.in_bucket
 
     @property
-    def used_bytes(self) -> int:
-        on_disk = self.has_replica and not self.in_bucket
-        return self.dataset.bytes_in(self._held.in_parts) + (self.dataset.size_bytes if on_disk else 0)
+    def footprint(self) -> Footprint:
+        """Chunks that are half written are left out, and so are the inodes and last blocks of the parts."""
+        (in_parts, _), (built_bytes, built_inodes), dataset = self._held, self._half_built, self.dataset
+        has_tree = self._home.tree is not None  # and then an `origin`, and all of the listing
+        parts_bytes = max(dataset.bytes_in(in_parts), self.manifest.listing_bytes if has_tree else 0)
+        size_bytes = self._bookkeeping_bytes + self._in_blocks(parts_bytes) + built_bytes
+        allocated = Space(size_bytes, BOOKKEEPING_INODES + 2 * has_tree + built_inodes)
+        if not self.has_replica or self.in_bucket:
+            return Footprint(allocated)
+        at_most = Space(dataset.size_bytes + dataset.files * self._block_bytes, dataset.files)
+        return Footprint(allocated, self._replica_space or at_most)
 
     @property
     def location(self) -> str:
@@ -127,6 +146,25 @@ class HeldChunks:
     def check_in_use(self) -> None:
         if self._retired:
             raise Overtaken("the dataset has just been removed")
+
+    def _in_blocks(self, size_bytes: int) -> int:
+        return size_bytes + -size_bytes % self._block_bytes
+
+    @contextmanager
+    def _tally_tree(self) -> Iterator[Callable[[int], None]]:
+        """While a tree is built. Gives what is to be called with the size of each new entry."""
+
+        def tally(size_bytes: int) -> None:
+            self._half_built = Space(self._half_built.size_bytes + size_bytes, self._half_built.inodes + 1)
+
+        try:
+            yield tally
+        finally:
+            self._half_built = NOTHING
+
+    def _count_tree_as_replica(self) -> None:
+        size_bytes = self._half_built.size_bytes + sum(map(self._in_blocks, self.manifest.segments))
+        self._replica_space, self._half_built = Space(size_bytes, self.dataset.files), NOTHING
 
     def _read_block(self, chunk: int, offset: int, size_bytes: int) -> bytes:
         if self._held.in_parts >> chunk & 1:

@@ -1,9 +1,12 @@
 """What a mover needs of a store. Every method may block, and is called from a worker thread."""
 
 from collections.abc import Iterator
+from contextlib import AbstractContextManager
+from pathlib import Path
 from typing import Protocol
 
 from duecast.model.chunks import Chunks
+from duecast.mover.core.space import Footprint, Vacancy
 from duecast.mover.core.stock import Stored
 from duecast.mover.manifest import Manifest
 
@@ -30,8 +33,8 @@ class Copy(Protocol):
         """Never blocks."""
 
     @property
-    def used_bytes(self) -> int:
-        """How much of the store's space it takes. Never blocks."""
+    def footprint(self) -> Footprint:
+        """Never blocks."""
 
     @property
     def has_replica(self) -> bool:
@@ -93,7 +96,14 @@ class Store(Protocol):
     def try_buckets_again(self) -> list[str]:
         """Returns a sentence for each that still fails. What its copies hold may have changed."""
 
-    def free_bytes(self) -> int: ...
+    def vacancy(self) -> Vacancy: ...
+
+    def scratch(self) -> AbstractContextManager[Path]:
+        """An unused path on the store's file system."""
+
+    def load_costs(self) -> bytes | None: ...
+
+    def save_costs(self, data: bytes) -> None: ...
 
     def load_orders(self) -> bytes | None: ...
 

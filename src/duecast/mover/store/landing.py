@@ -5,25 +5,30 @@ simply be thrown away after a crash.
 """
 
 import os
-from collections.abc import Generator, Iterator, Sequence
+from collections.abc import Callable, Generator, Iterator, Sequence
 from contextlib import closing
 from pathlib import Path
 
 from duecast.mover.listing import Entry, Kind, read_listing
 from duecast.mover.manifest import Manifest
 from duecast.mover.scheduler import give_way
-from duecast.mover.store.files import FOLDER, opened, write_all
+from duecast.mover.store.files import FOLDER, disk_bytes, opened, write_all
 from duecast.mover.store.interface import BLOCK_BYTES, Damaged
 from duecast.mover.store.syncing import sync_tree
 
 
-def build_tree(top: Path, manifest: Manifest, parts: Sequence[Path]) -> None:
-    """Durable when it returns. Raises Invalid for a listing that is not safe, having written only below `top`."""
+def build_tree(
+    top: Path, manifest: Manifest, parts: Sequence[Path], tally: Callable[[int], None] = lambda _: None
+) -> None:
+    """Durable when it returns. Raises Invalid for a listing that is not safe, having written only below `top`.
+
+    `tally` hears how many bytes of the disk each new entry takes. A segment is not new.
+    """
     segments, packs = parts[: len(manifest.segments)], parts[len(manifest.segments) : -1]
     packs[-1].touch()
     top.mkdir(0o700)
     with parts[-1].open("rb") as listing, closing(_blocks_of(packs)) as pack, opened(top, FOLDER) as top_folder:
-        _Builder(read_listing(listing.read, manifest), iter(segments), pack).fill(top_folder)
+        _Builder(read_listing(listing.read, manifest), iter(segments), pack, tally).fill(top_folder)
     sync_tree(top, manifest.files)
 
 
@@ -36,8 +41,14 @@ def _blocks_of(paths: Sequence[Path]) -> Generator[memoryview, None, None]:
 
 
 class _Builder:
-    def __init__(self, entries: Iterator[Entry], segments: Iterator[Path], pack: Iterator[memoryview]) -> None:
-        self._entries, self._segments, self._pack = entries, segments, pack
+    def __init__(
+        self,
+        entries: Iterator[Entry],
+        segments: Iterator[Path],
+        pack: Iterator[memoryview],
+        tally: Callable[[int], None],
+    ) -> None:
+        self._entries, self._segments, self._pack, self._tally = entries, segments, pack, tally
         self._next, self._block = next(entries, None), memoryview(b"")
 
     def _take(self) -> Entry:
@@ -61,6 +72,7 @@ class _Builder:
         if entry.kind == Kind.LINK:
             os.symlink(entry.target, entry.name, dir_fd=folder)
             os.utime(entry.name, ns=(entry.mtime_ns, entry.mtime_ns), dir_fd=folder, follow_symlinks=False)
+            self._tally(disk_bytes(os.lstat(entry.name, dir_fd=folder)))
         elif entry.kind == Kind.SEGMENT:
             segment = next(self._segments)
             segment.chmod(0o600)
@@ -85,3 +97,5 @@ class _Builder:
     def _finish(self, descriptor: int, entry: Entry) -> None:
         os.fchmod(descriptor, entry.mode)
         os.utime(descriptor, ns=(entry.mtime_ns, entry.mtime_ns))
+        if entry.kind != Kind.SEGMENT:
+            self._tally(disk_bytes(os.fstat(descriptor)))

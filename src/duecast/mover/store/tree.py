@@ -10,10 +10,11 @@ from pathlib import Path
 from blake3 import blake3
 
 from duecast.model.errors import Invalid
+from duecast.model.resources import Space
 from duecast.mover.listing import Entry, Kind, read_listing
 from duecast.mover.manifest import Manifest
 from duecast.mover.scheduler import Lock
-from duecast.mover.store.files import descend, read_exactly
+from duecast.mover.store.files import descend, disk_bytes, read_exactly
 from duecast.mover.store.index import Index, Names, with_folders
 from duecast.mover.store.interface import BLOCK_BYTES
 
@@ -63,6 +64,10 @@ class Tree(ABC):
         """Changes with any write to the tree, and reads no file. None if it cannot tell."""
         return None
 
+    def space(self) -> Space | None:
+        """What it takes of a local disk. None if it cannot tell."""
+        return None
+
     @abstractmethod
     def exists(self) -> bool:
         """A quick look."""
@@ -109,6 +114,13 @@ class FolderTree(Tree):
         except (OSError, Invalid):
             return None
         return hasher.digest()
+
+    def space(self) -> Space | None:
+        try:
+            below_bytes = sum(disk_bytes(found) for _, _, found in self.entries_on_disk())
+            return Space(disk_bytes(os.lstat(self.location)) + below_bytes, self.manifest.files)
+        except (OSError, Invalid):
+            return None
 
     def has_its_shape(self) -> bool:
         try:
