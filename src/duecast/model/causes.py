@@ -65,7 +65,7 @@ class SourceChanged(_Fact, frozen=True, tag="source_changed"):
     dataset: Annotated[str, Meta(max_length=64)]
 
     def __str__(self) -> str:
-        return f"the published files at site {self.site} were changed or deleted"
+        return f"the published files at site {self.site} have changed, or can no longer be read"
 
 
 class DiskFull(_Fact, frozen=True, tag="disk_full"):
@@ -88,18 +88,31 @@ class StorageFailed(_Fact, frozen=True, tag="storage_failed"):
 class ClusterFileChanged(_Fact, frozen=True, tag="cluster_file_changed"):
     """A leader took over with a cluster file that gives less capacity than the promises were made with."""
 
-    setting: Literal["rate", "disk_rate", "reserve", "payload_share"]
-    before: float
+    setting: Literal["rate", "disk_rate", "reserve", "payload_share", "round"]
+    before: float | None
+    """None if there was no limit."""
     after: float
     link: tuple[str, str] | None = None
     site: str | None = None
 
     def __str__(self) -> str:
         if self.link or self.site:
-            place = f"link {'-'.join(self.link)}" if self.link else f"site {self.site}"
-            rates = f"from {format_rate(round(self.before))} to {format_rate(round(self.after))}"
-            return f"the cluster file lowered the {self.setting} of {place} {rates}"
-        return f"the cluster file changed {self.setting} from {self.before:g} to {self.after:g}"
+            rates = f"from {format_rate(round(self.before))} " if self.before else ""
+            rates += f"to {format_rate(round(self.after))}"
+            return f"the cluster file lowered the {self.setting} of {_place(self.link, self.site)} {rates}"
+        if self.setting == "round":
+            return "the length of a slot was changed in the cluster file"
+        return f"the cluster file changed {self.setting} from {self.before} to {self.after}"
+
+
+class RemovedFromClusterFile(_Fact, frozen=True, tag="removed_from_cluster_file"):
+    """A leader took over with a cluster file that lacks this site, or this link."""
+
+    link: tuple[str, str] | None = None
+    site: str | None = None
+
+    def __str__(self) -> str:
+        return f"{_place(self.link, self.site)} was removed from the cluster file"
 
 
 class ControllersAway(_Fact, frozen=True, tag="controllers_away"):
@@ -114,7 +127,14 @@ class ControllersAway(_Fact, frozen=True, tag="controllers_away"):
 SiteFailure: TypeAlias = SourceChanged | DiskFull | StorageFailed
 """The failures that only a site's mover can see."""
 Failure: TypeAlias = (
-    LinkFailed | SiteDown | MoverRestarted | ChunksLost | SiteFailure | ClusterFileChanged | ControllersAway
+    LinkFailed
+    | SiteDown
+    | MoverRestarted
+    | ChunksLost
+    | SiteFailure
+    | ClusterFileChanged
+    | RemovedFromClusterFile
+    | ControllersAway
 )
 
 
@@ -179,7 +199,7 @@ def describe(cause: Cause, down: Container[str]) -> str:
     """What made the destination late, or may. `down` has the sites that are down now."""
     losses = _listed([_describe_loss(loss, down) for loss in cause.losses])
     if cause.delay is None:
-        return losses or f"its plan no longer fits; {NO_FAILURE}"
+        return losses or f"it has less room than it was promised; {NO_FAILURE}"
     if isinstance(cause.delay, Untyped):
         return str(cause.delay)
     return f"{cause.delay}, after {losses}" if losses else f"{cause.delay}; {NO_FAILURE}"
@@ -187,8 +207,8 @@ def describe(cause: Cause, down: Container[str]) -> str:
 
 def describe_blockers(cause: Cause) -> str:
     """Empty if nothing blocks the destination."""
-    endings = {ChunksLost: ", and no other site is known to hold them", SourceChanged: ", and no other site has a copy"}
-    return _listed([f"{each}{endings.get(type(each), '')}" for each in cause.blockers])
+    last_copy = ", and no other site is known to hold them"
+    return _listed([f"{each}{last_copy * isinstance(each, ChunksLost | SourceChanged)}" for each in cause.blockers])
 
 
 def _describe_loss(loss: Loss, down: Container[str]) -> str:
@@ -198,6 +218,10 @@ def _describe_loss(loss: Loss, down: Container[str]) -> str:
     elif isinstance(failure, DiskFull):
         words = f"site {failure.site} ran out of room"
     return f"it shares the reserve with the repair of {loss.through}, for which {words}" if loss.through else words
+
+
+def _place(link: tuple[str, str] | None, site: str | None) -> str:
+    return f"link {'-'.join(link)}" if link else f"site {site}"
 
 
 def _listed(phrases: list[str]) -> str:

@@ -14,7 +14,6 @@ import numpy as np
 
 from duecast.model.chunks import Chunks
 from duecast.model.dataset import Dataset
-from duecast.model.orders import Rates
 from duecast.model.settings import Settings
 from duecast.model.topology import Topology
 from duecast.planner.budget import Allowance, Ration
@@ -50,10 +49,6 @@ class Planner:
         """For each dataset, what each site has verified."""
         self.down: set[int] = set()
         """Sites that no plan should rely on, if it has a choice."""
-        self.planned_rates: dict[int, Rates] = {}
-        """For the links that an operator has lowered on purpose: their rates, had nothing failed."""
-        self.last_fault = ""
-        """That has hit any promise."""
         self.space_bytes: Ints = np.full(len(self.backbone.names), UNLIMITED)
         """Free at each site, before what is booked to arrive."""
         self.spread_bytes: Ints = np.zeros_like(self.space_bytes)
@@ -76,6 +71,10 @@ class Planner:
         self.now_round = self.first_round = 0
         """The round that is running, and the first that can still be booked."""
         self.advance(now_s)
+
+    @property
+    def now_s(self) -> float:
+        return self._now_s
 
     def advance(self, now_s: float) -> None:
         for ration in self.failed_searches, self.recent_searches:

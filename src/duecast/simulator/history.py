@@ -86,7 +86,7 @@ class History:
         if event.kind in ("will_miss", "on_track") and event.request and event.site:
             self._by_id[event.request].warned.add(event.site)
             fields = {"request": self._name(event.request), "site": event.site, "cause": event.detail}
-            self._write(event.at_s, event.kind, fields | {"estimate_s": event.estimate_s})
+            self._write(event.at_s, event.kind, fields | {"estimate_s": event.estimate_s, "why": event.cause})
 
     def is_destination(self, dataset: str, site: str) -> bool:
         return site in self._by_id[dataset].request.destinations

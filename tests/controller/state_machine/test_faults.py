@@ -7,8 +7,6 @@ from duecast.model.chunks import span
 from duecast.model.errors import Invalid, Unavailable
 from duecast.model.orders import rate_at
 from duecast.model.units import as_datetime
-from duecast.planner.repair.causes import CROWDED_OUT
-from duecast.planner.timetable.plans import NO_PLAN
 from tests.controller.state_machine.stage import CALLER, RATE_BPS, START_S, Stage
 
 
@@ -455,26 +453,3 @@ def test_after_it_has_heard_nobody_a_site_has_a_whole_silence_to_get_through_aga
         stage.silent = set(silent)
         stage.wait(wait_s)
         assert len(stage.told("site_down")) == down
-
-
-@pytest.mark.parametrize(("hit_another", "healed"), [(False, False), (True, False), (True, True)])
-def test_a_miss_names_a_fault_even_if_only_other_repairs_were_in_its_way(hit_another: bool, healed: bool) -> None:
-    stage = Stage("a-b b-c c-d d-e")
-    view = stage.promise("a", "b", 100, 120)
-    others = [stage.promise("c", "b", 400, 120)] if hit_another else []
-    stage.declare("d-e", 0.5, failure=True)
-    stage.declare("b-c", 0.6, failure=True)
-    for other in others:
-        stage.core.cancel(other.id, CALLER, stage.now_s)
-    for link in ("d-e", "b-c") if healed else ():
-        stage.declare(link, None, failure=True)
-    stage.commit()
-    promise = stage.core.planner.promises[view.id]
-    with stage.core.planner.draft() as draft:
-        stage.core.planner.set_plan(promise, NO_PLAN)
-        assert stage.core.planner.keep(draft)
-    promise.cause = CROWDED_OUT
-    stage.now_s += 116
-    stage.core.tick(stage.now_s)
-    (warning,) = (event for event in stage.core.drain(stage.now_s).events if event.kind == "will_miss")
-    assert warning.detail == f"link c-b fell to 48 kbps, and {CROWDED_OUT}"

@@ -3,6 +3,7 @@
 import pytest
 
 from duecast.model.api import RequestView
+from duecast.model.causes import NO_FAILURE
 from duecast.model.chunks import span
 from tests.controller.state_machine.stage import RATE_BPS, Stage
 
@@ -119,7 +120,7 @@ def test_planned_work_is_never_the_cause_of_a_miss() -> None:
     assert stage.declare("a-b", 0.5).applied
     stage.promise("a", "c", 150, 100)
     stage.wait(100)
-    assert causes(stage) == ["link a-b fell behind its orders"]
+    assert causes(stage) == [f"chunks that were booked to reach b are overdue; {NO_FAILURE}"]
 
 
 def test_a_failure_during_planned_work_is() -> None:
@@ -135,4 +136,4 @@ def test_a_copy_that_falls_behind_after_a_repair_still_names_the_fault() -> None
     stage.promise("a", "b", 600, 140)
     stage.declare("a-b", 0, failure=True)
     stage.wait(140)
-    assert causes(stage) == ["link a-c fell behind its orders, after link a-b fell to 0 bps"]
+    assert causes(stage) == ["chunks that were booked to reach c are overdue, after link a-b fell to 0 bps"]

@@ -6,6 +6,7 @@ import pytest
 from duecast.controller.state_machine import Core
 from duecast.controller.state_machine.records import ClusterRecord
 from duecast.model.api import Submission
+from duecast.model.causes import NO_FAILURE
 from duecast.model.chunks import span
 from duecast.model.dataset import Dataset
 from duecast.model.errors import Conflict, Invalid, NotFound
@@ -103,7 +104,7 @@ def test_a_copy_that_stalls_for_no_known_reason_is_reported_before_its_deadline(
     assert not stage.told("will_miss")
     stage.wait(2)
     assert [(event.site, event.detail) for event in stage.told("will_miss")] == [
-        ("b", "link a-b fell behind its orders")
+        ("b", f"chunks that were booked to reach b are overdue; {NO_FAILURE}")
     ]
     stage.wait(60)
     assert fetched(stage, "b", "a") == 10

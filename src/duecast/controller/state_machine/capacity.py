@@ -7,6 +7,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from duecast.controller.state_machine.records import Outbox, saved_in
+from duecast.model.causes import ClusterFileChanged, LinkFailed, Loss
 from duecast.model.orders import Rates, rate_at
 from duecast.model.units import format_rate
 from duecast.planner.state import Planner
@@ -40,6 +41,8 @@ class LinkRecord(Struct, frozen=True):
     planned: tuple[Declaration, ...] = ()
     failed: tuple[Declaration, ...] = ()
     measured_bps: int | None = None
+    measured_s: float = 0.0
+    """When that measurement was made."""
 
     def with_declaration(self, new: Declaration, nominal_bps: int, now_s: float, *, failure: bool) -> "LinkRecord":
         def added(earlier: tuple[Declaration, ...], one: Declaration) -> tuple[Declaration, ...]:
@@ -48,7 +51,7 @@ class LinkRecord(Struct, frozen=True):
             return (*(old for old in earlier if old != one and any(old.spans(now_s, now_s + 10**9))), one)
 
         if failure:
-            return LinkRecord(self.planned, added(self.failed, new), self.measured_bps if new.start_s > now_s else None)
+            return replace(self if new.start_s > now_s else LinkRecord(self.planned), failed=added(self.failed, new))
         rate_bps = nominal_bps if new.rate_bps is None else new.rate_bps
         # Only a lasting raise says that it has been mended. Maintenance that begins during a failure does not.
         if new.start_s <= now_s and new.end_s is None and rate_bps > self.rate_bps(nominal_bps, now_s):
@@ -77,6 +80,15 @@ class LinkRecord(Struct, frozen=True):
 UNTOUCHED = LinkRecord()
 
 
+class ConfiguredRecord(Struct, frozen=True):
+    """The capacity that the cluster file gave the last leader, which is what the promises were made with."""
+
+    links: list[tuple[str, str, int]]
+    disks_bps: dict[str, int]
+    reserve: float
+    payload_share: float
+
+
 class Capacity:
     def __init__(self, planner: Planner, outbox: Outbox, saved: Mapping[str, bytes], now_s: float) -> None:
         self._planner, self._backbone, self._outbox = planner, planner.backbone, outbox
@@ -88,6 +100,11 @@ class Capacity:
         """As movers are told them."""
         self._closed: set[int] = set()
         self._back_s: dict[int, float] = {}
+        self._lowered: dict[object, Loss] = {}
+        """What this leader's cluster file has lowered: by a link's ends, by a site's name, and for all under None."""
+        self._configured = dict(saved_in(saved, "configured", ConfiguredRecord)).get("capacity")
+        self._is_file_new = True
+        self.compare_cluster_file(now_s)
         self.refresh(now_s)
 
     @property
@@ -108,11 +125,6 @@ class Capacity:
         settings, backbone = self._planner.settings, self._backbone
         until_s = now_s + (settings.horizon_slots + 2) * settings.slot_s
         self.rates[link] = rates = record.rates(backbone.nominal_bps[link], now_s, until_s)
-        self._planner.planned_rates.pop(link, None)
-        if record.planned:
-            planned = LinkRecord(record.planned)
-            as_planned = rates if planned == record else planned.rates(backbone.nominal_bps[link], now_s, until_s)
-            self._planner.planned_rates[link] = as_planned
         if not self._planner.down.isdisjoint((backbone.tails[link], backbone.heads[link])):
             # A site that is down may be back in a slot. Until that is too late, its promises keep their bookings.
             back_s = (self._planner.now_round + settings.rounds + 1) * settings.round_s
@@ -144,6 +156,56 @@ class Capacity:
             or not self._planner.down.isdisjoint((backbone.tails[link], backbone.heads[link]))
         )
 
+    def failure(self, link: int, round_: int) -> Loss | None:
+        """What keeps the link below its planned rate in that round, or now if that round is over."""
+        record, settings, nominal_bps = self.record(link), self._planner.settings, self._backbone.nominal_bps[link]
+        if record.measured_bps is None and not record.failed:
+            return None
+        for at_s in (max(self._planner.now_s, edge * settings.round_s) for edge in (round_, round_ + 1)):
+            rate_bps = record.rate_bps(nominal_bps, at_s)
+            if rate_bps < LinkRecord(record.planned).rate_bps(nominal_bps, at_s):
+                measured = rate_bps == record.measured_bps
+                declared_s = max((each.start_s for each in record.failed if each.start_s <= at_s), default=at_s)
+                failure = LinkFailed(self._backbone.ends[link], rate_bps, measured)
+                return Loss(failure, record.measured_s if measured else declared_s)
+        return None
+
+    def compare_cluster_file(self, now_s: float) -> None:
+        """Finds what this leader's cluster file has taken from the capacity that the last leader had."""
+        if (before := self._configured) is None:
+            return
+        after, changes = self._configured_now(), list[ClusterFileChanged]()
+        if after.reserve > before.reserve:
+            changes.append(ClusterFileChanged("reserve", before.reserve, after.reserve))
+        if after.payload_share < before.payload_share:
+            changes.append(ClusterFileChanged("payload_share", before.payload_share, after.payload_share))
+        for site, rate_bps in after.disks_bps.items():
+            if rate_bps < before.disks_bps.get(site, math.inf):
+                changes.append(ClusterFileChanged("disk_rate", before.disks_bps.get(site), rate_bps, site=site))
+        earlier_bps = {(tail, head): rate_bps for tail, head, rate_bps in before.links}
+        for tail, head, rate_bps in after.links:
+            if rate_bps < earlier_bps.get((tail, head), 0):
+                changes.append(ClusterFileChanged("rate", earlier_bps[tail, head], rate_bps, link=(tail, head)))
+        self._lowered = {change.link or change.site: Loss(change, now_s) for change in changes}
+
+    def lowered_in_file(self, link: int) -> Loss | None:
+        """The change in the cluster file that has taken capacity from this link, until `accept_cluster_file`."""
+        ends = self._backbone.ends[link]
+        return next((self._lowered[place] for place in (ends, *ends, None) if place in self._lowered), None)
+
+    def accept_cluster_file(self) -> None:
+        """Whoever lost by the cluster file has that on record now, so later leaders compare theirs with this one."""
+        if self._is_file_new:
+            self._lowered, self._is_file_new = {}, False
+            if (configured := self._configured_now()) != self._configured:
+                self._outbox.save("configured", "capacity", configured)
+
+    def _configured_now(self) -> ConfiguredRecord:
+        backbone, settings = self._backbone, self._planner.settings
+        links = [(*ends, rate_bps) for ends, rate_bps in zip(backbone.ends, backbone.nominal_bps, strict=True)]
+        disks_bps = {backbone.names[site]: rate_bps for site, rate_bps in backbone.disk_bps.items()}
+        return ConfiguredRecord(links, disks_bps, settings.reserve, settings.payload_share)
+
     def measure_at(self, site: int, measured_bps: Mapping[str, int] | None, now_s: float) -> list[int]:
         """Take in a mover's measurements, and return the links whose rate changed.
 
@@ -172,7 +234,8 @@ class Capacity:
             return False
         if measured_bps == self.record(link).measured_bps:
             return False
-        self.keep(link, replace(self.record(link), measured_bps=measured_bps), now_s)
+        measured_s = 0.0 if measured_bps is None else now_s
+        self.keep(link, replace(self.record(link), measured_bps=measured_bps, measured_s=measured_s), now_s)
         new_bps = rate_at(self.rates[link], now_s)
         detail = (
             f"link {self._backbone.describe(link)} {'fell' if new_bps < rate_bps else 'rose'} to {format_rate(new_bps)}"

@@ -13,7 +13,6 @@ from duecast.controller.state_machine.answers import REPAIRING, Answers, Ask, ov
 from duecast.controller.state_machine.capacity import Capacity
 from duecast.controller.state_machine.catalogue import Catalogue
 from duecast.controller.state_machine.declaring import Declaring, links_of
-from duecast.controller.state_machine.doubt import Doubt
 from duecast.controller.state_machine.links import Links
 from duecast.controller.state_machine.order_book import OrderBook
 from duecast.controller.state_machine.records import Outbox, RequestRecord, check_format
@@ -63,10 +62,11 @@ class Core:
         self._orders = OrderBook(planner, self._sites, self._capacity, term)
         self._links = Links(planner, self._sites, self._capacity, self._orders, self._outbox)
         self._catalogue = Catalogue(planner, self._sites, self._orders, self._outbox, saved)
-        self._doubt = Doubt(planner, self._outbox, saved)
         self._unacknowledged = Unacknowledged(planner, self._sites, self._orders, self._outbox, saved)
-        self._requests = Requests(planner, self._sites, self._orders, self._outbox, self._unacknowledged, self._doubt)
-        self._warnings = self._requests.warnings
+        self._requests = Requests(
+            planner, self._sites, self._orders, self._outbox, self._unacknowledged, self._capacity
+        )
+        self._warnings, self._losses = self._requests.warnings, self._requests.losses
         self._replanner = Replanner(planner, self._sites, self._capacity, self._orders, self._requests)
         self._answers = Answers(planner, self._capacity, self._sites, self._requests.by_id)
         self._requests.restore(saved, now_s)
@@ -113,7 +113,7 @@ class Core:
         """A retry may be the first that its caller hears of a yes, so it must not hide a miss that is due."""
         if record.id in self._unacknowledged.inherited:
             raise Unavailable("the leader has changed, and is asking the sites whether this copy has begun")
-        self._warnings.make_last_calls(now_s, 0.0)
+        self._warnings.tick(now_s, 0.0)
         if self.last_call_is_put_off(record.id):
             raise Unavailable("the leader has changed, and is asking the sites whether this copy has landed")
         return self.request(record.id, now_s)
@@ -152,8 +152,7 @@ class Core:
             about = {"link": (change.a, change.b)} if change.b else {"site": change.a}
             self._outbox.tell(now_s, "capacity_declared", declaring.describe(), who=caller.name, **about)
             self._links.changed(declaring.links, now_s)
-            if change.failure and any(map(self._capacity.is_impaired, declaring.links)):
-                self._doubt.dismiss(declaring.links, now_s)
+            self._losses.links_failed(declaring.links)
             self._replanner.note_fault()
         return answer
 
@@ -171,6 +170,8 @@ class Core:
             return False
         was_down, removals = self._sites.was_away(site), set(self._sites[site].removals)
         change = self._sites.take(site, inventory, self._catalogue.by_id, now_s)
+        for dataset, (chunks, loss) in change.lost.items():
+            self._losses.chunks_lost(self._requests.active[dataset], site, chunks, loss)
         self._requests.decide_inherited(now_s)
         for dataset, holding in change.holdings.items():
             if dataset in self._sites.pinned and site in planner.holdings[dataset]:
@@ -185,24 +186,23 @@ class Core:
             self._orders.renew(site)  # they confirm them
         remeasured = self._capacity.measure_at(site, None if was_down else inventory.measured_bps, now_s)
         self._links.changed(remeasured, now_s)
-        if dead := [link for link in remeasured if self._capacity.record(link).measured_bps == 0]:
-            self._sites.note_dead_links(dead)
-            self._doubt.begin(now_s)
-        if was_down or change.lost or change.regained or remeasured:
-            self._replanner.note_fault(change.holdings if change.lost else ())
+        self._losses.links_failed(remeasured)
+        self._sites.note_dead_links([link for link in remeasured if self._capacity.record(link).measured_bps == 0])
+        may_explain = change.failed and bool(self._warnings.troubled)
+        if was_down or change.lost or change.regained or may_explain or remeasured:
+            self._replanner.note_fault(change.lost)
         return True
 
     def tick(self, now_s: float, delay_s: float = 0.0) -> None:
         """`delay_s` is how long it may take until users hear what is decided now."""
         self.planner.advance(now_s)
-        if self._sites.find_silent(now_s):
-            self._doubt.begin(now_s)
+        if silent := self._sites.find_silent(now_s):
+            self._losses.links_failed(link for site in silent for link in self.planner.backbone.links_at(site))
             self._replanner.note_fault()
         self._links.check_confirmations(now_s)
         self._catalogue.forget_orphans()
         self._requests.decide_inherited(now_s)
-        self._warnings.end_doubts(now_s)
-        self._warnings.make_last_calls(now_s, delay_s)
+        self._warnings.tick(now_s, delay_s)
 
     def work(self, now_s: float) -> bool:
         """One small step of a replan. Returns False when there is nothing to do."""
@@ -221,12 +221,12 @@ class Core:
 
     def last_call_is_put_off(self, request_id: str) -> bool:
         """It must not be shown meanwhile, since it would look safe."""
-        return request_id in self._warnings.last_calls.put_off
+        return request_id in self._warnings.deferred
 
     @property
     def next_last_call_s(self) -> float:
         """For a caller that does not tick all the time."""
-        return min(self._warnings.last_calls.next_s, self._doubt.next_end_s)
+        return self._warnings.next_timer_s
 
     def drain(self, now_s: float) -> Output:
         for promise in self.planner.changed:
@@ -292,7 +292,7 @@ class Core:
 
     def status(self, now_s: float) -> api.Status:
         planner, troubled = self.planner, self._warnings.troubled.values()
-        will_miss = sum(bool(record.warned) for record in troubled)
+        will_miss = sum(record.alert == "will_miss" for record in troubled)
         return api.Status(
             now=as_datetime(now_s),
             term=self._orders.term,

@@ -9,7 +9,8 @@ import msgspec
 import numpy as np
 from msgspec import Struct
 
-from duecast.model.api import Caller, Refusal, RequestState
+from duecast.model.api import Caller, DestinationState, Refusal, RequestState
+from duecast.model.causes import Cause, Failure, Untyped
 from duecast.model.dataset import Dataset
 from duecast.model.errors import Invalid
 from duecast.model.events import Event, Kind
@@ -26,7 +27,19 @@ MAX_EVENTS = 100_000
 MAX_CALLERS_EVENTS = 50_000
 """How many events are kept of those that a token or a mover can cause at will. Tokens and movers share them fairly."""
 
-Table = Literal["cluster", "dataset", "request", "plan", "link", "site", "event", "unacknowledged", "troubles", "doubt"]
+Table = Literal[
+    "cluster",
+    "dataset",
+    "request",
+    "plan",
+    "link",
+    "site",
+    "event",
+    "unacknowledged",
+    "troubles",
+    "reach",
+    "configured",
+]
 _T = TypeVar("_T")
 _NUMBER = attrgetter("number")
 
@@ -63,6 +76,20 @@ class DatasetRecord(Struct):
         return self.publications.get(tenant) or PublicationRecord(self.source, self.published_s)
 
 
+class Standing(Struct, frozen=True, omit_defaults=True):
+    """A destination's place in the state machine of `warning.py`, and what has happened to it."""
+
+    state: DestinationState = "on_track"
+    cause: Cause = Cause()
+    grace_until_s: float | None = None
+    """Until then it is only at risk, although it has no plan."""
+    excused: bool = False
+    """The `will_miss` that stands has named a loss."""
+
+
+_UNTROUBLED = Standing()
+
+
 class RequestRecord(Struct, omit_defaults=True):
     id: str
     key: str
@@ -78,18 +105,31 @@ class RequestRecord(Struct, omit_defaults=True):
     refusal: Refusal | None = None
     labels: dict[str, str] = {}
     completed_s: dict[str, float] = {}
-    warned: dict[str, str] = {}
-    """The destinations that will miss, each with its cause."""
-    obstacles: dict[str, str] = {}
-    """For those that will miss or have no plan: what keeps each from landing at all, if anything does just now."""
-    risk: str | None = None
-    """Why the promise is at risk."""
-    doubt_until_s: float | None = None
-    """Until then, destinations without a plan are only at risk."""
+    standings: dict[str, Standing] = {}
+    """By destination. One that is left out has met no trouble, or has landed in time."""
+    lost_last_copy: Failure | None = None
+    """The latest failure that destroyed chunks which no other site held."""
     state: RequestState = "active"
     ended_s: float | None = None
-    dropped: dict[str, str] = {}
-    """The destinations that the cluster file no longer has, each with the sentence that tells the user so."""
+    dropped: list[str] = []
+    """The destinations that the cluster file no longer has."""
+    warned: dict[str, str] = {}
+    """Only in a ledger from before `standings`, into which it is moved at once."""
+
+    def __post_init__(self) -> None:
+        while self.warned:
+            site, text = self.warned.popitem()
+            self.standings[site] = Standing("will_miss", Cause(delay=Untyped(text)))
+
+    def standing(self, site: str) -> Standing:
+        """Where a destination stands that has not landed."""
+        return self.standings.get(site, _UNTROUBLED)
+
+    @property
+    def alert(self) -> DestinationState | None:
+        """The gravest warning that stands for any destination."""
+        states = {standing.state for standing in self.standings.values()} if self.state == "active" else ()
+        return "will_miss" if "will_miss" in states else "at_risk" if "at_risk" in states else None
 
     @property
     def due_s(self) -> float:
@@ -112,8 +152,6 @@ class PlanRecord(Struct, frozen=True):
     """Columns of 32-bit numbers: position in `links`, round less `origin`, first chunk, end chunk."""
     served: list[str]
     end_round: int
-    cause: str
-    causes: dict[str, str] = {}
     round_s: float | None = None
     """The length of the rounds that it counts in. Earlier versions saved that once, in the `ClusterRecord`."""
 
@@ -124,9 +162,7 @@ def plan_record(promise: Promise, backbone: Backbone, round_s: float) -> PlanRec
     origin = int(plan.first_round) if links else 0
     rows[:, LINK], rows[:, ROUND] = np.searchsorted(links, rows[:, LINK]), rows[:, ROUND] - origin
     served, ends = [backbone.names[site] for site in sorted(plan.served)], [backbone.ends[link] for link in links]
-    causes = {backbone.names[site]: cause for site, cause in promise.causes.items() if site in promise.destinations}
-    bookings = rows.T.astype("<i4").tobytes()
-    return PlanRecord(ends, origin, bookings, served, promise.end_round, promise.cause, causes, round_s)
+    return PlanRecord(ends, origin, rows.T.astype("<i4").tobytes(), served, promise.end_round, round_s)
 
 
 def plan_from(record: PlanRecord, backbone: Backbone) -> Plan:

@@ -61,6 +61,8 @@ class Replanner:
         self._now_s = now_s
         if self.repairing:
             self.repairing_since_s = min(self.repairing_since_s, now_s)
+        if self._requests.losses.step():  # a plan must be looked at before a repair replaces it
+            return True
         if self._steps is None:
             slot = self._planner.now_round // self._planner.settings.rounds
             if self._sites.awaited or (slot == self._slot and not self.repairing and not self._newcomer):
@@ -73,12 +75,14 @@ class Replanner:
 
     def _replan(self, *, routine: bool) -> Iterator[None]:
         planner, orders, faults = self._planner, self._orders, self._faults
-        rounds, began_s = planner.settings.rounds, self._now_s
+        rounds, began_s, losses = planner.settings.rounds, self._now_s, self._requests.losses
         self._capacity.refresh(self._now_s)
+        damaged = yield from losses.before_repair()
         stale, self._sites.stale_datasets = self._sites.stale_datasets, set()
         yield from release(planner, stale)
-        outcome = yield from repair(planner, after_fault=faults > self._faults_repaired)
-        self._requests.warnings.review(outcome, self._now_s)
+        yield from repair(planner, after_fault=faults > self._faults_repaired)
+        strained = yield from losses.after_repair()
+        self._requests.warnings.review(damaged, strained, self._now_s)
         self._faults_repaired = faults
         if not self.repairing:
             self.repairing_since_s, self._depleted = math.inf, set()
@@ -97,6 +101,7 @@ class Replanner:
             for record in self._requests.active.get(dataset, ())[:1]:
                 orders.pin(record.dataset, relays)
         orders.work_ahead(ahead, began_s)
+        losses.orders_reach(orders.reach_round)
         yield
         if routine:
             self._requests.forget_old(self._now_s)

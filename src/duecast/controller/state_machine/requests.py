@@ -5,7 +5,8 @@ from collections.abc import Iterator, Mapping
 
 import msgspec
 
-from duecast.controller.state_machine.doubt import Doubt
+from duecast.controller.state_machine.capacity import Capacity
+from duecast.controller.state_machine.losses import Losses, ReachRecord
 from duecast.controller.state_machine.order_book import OrderBook
 from duecast.controller.state_machine.records import (
     ClusterRecord,
@@ -20,6 +21,7 @@ from duecast.controller.state_machine.sites import Sites
 from duecast.controller.state_machine.unacknowledged import Unacknowledged
 from duecast.controller.state_machine.warning import Warnings
 from duecast.model.api import Refusal, RequestState
+from duecast.model.causes import ClusterFileChanged, Failure, RemovedFromClusterFile
 from duecast.model.fair_share import FairShare
 from duecast.model.orders import Duty, Holding
 from duecast.model.units import format_duration
@@ -43,7 +45,7 @@ class Requests:
         orders: OrderBook,
         outbox: Outbox,
         unacknowledged: Unacknowledged,
-        doubt: Doubt,
+        capacity: Capacity,
     ) -> None:
         self._planner, self._sites, self._orders, self._outbox = planner, sites, orders, outbox
         self._number, self._unacknowledged = planner.backbone.site, unacknowledged
@@ -54,7 +56,8 @@ class Requests:
         """For each dataset."""
         self.owed_bytes: Counter[str] = Counter()
         """For each tenant, size times the destinations that have not landed."""
-        self.warnings = Warnings(planner, sites, orders, outbox, doubt, self.by_id)
+        self.losses = Losses(planner, sites, capacity, outbox, self.by_id)
+        self.warnings = Warnings(planner, sites, orders, outbox, self.losses, self.by_id)
         self.active_count: Counter[str] = Counter()
         """For each tenant, how many of its requests are active."""
         self._ended: OrderedDict[str, RequestRecord] = OrderedDict()
@@ -64,6 +67,7 @@ class Requests:
     def restore(self, saved: Mapping[str, bytes], now_s: float) -> None:
         """The cluster file may have changed since these were saved. What it no longer allows is lost capacity."""
         first_round_s = next((each.round_s for _, each in saved_in(saved, "cluster", ClusterRecord)), 0.0)
+        self.losses.inherited_reach = dict(saved_in(saved, "reach", ReachRecord)).get("orders")
         plans = dict(saved_in(saved, "plan", PlanRecord))
         for record in sorted((record for _, record in saved_in(saved, "request", RequestRecord)), key=age_rank):
             self._remember(record)
@@ -83,7 +87,7 @@ class Requests:
                 if record.id in self._unacknowledged.inherited:
                     self._orders.withheld[record.id] = record.dataset.id
                 else:
-                    self.warnings.watch(record)
+                    self.warnings.note(record)
         ended = (record for record in self.by_id.values() if record.state != "active")
         for record in sorted(ended, key=lambda record: record.ended_s or 0):
             self._retire(record, len(saved[f"request/{record.id}"]))
@@ -101,26 +105,25 @@ class Requests:
                 if record.id in self._unacknowledged.inherited:  # that site can never say whether it had begun
                     self._unacknowledged.acknowledge(record.id)
                     self._unacknowledged.accept(record, now_s, due_soon=False)
-                record.dropped[site] = record.warned[site] = cause = f"site {site} was removed from the cluster file"
-                self._outbox.tell(now_s, "will_miss", cause, request=record.id, site=site)
-                self._save(record)
+                self.warnings.destination_removed(record, site, now_s)
 
     def _promise_from(self, record: RequestRecord, plan: PlanRecord, saved_round_s: float) -> Promise:
         """A plan that makes no sense with this cluster file is discarded, and the first repair looks for another."""
         backbone, settings = self._planner.backbone, self._planner.settings
         destinations = frozenset(self._number[site] for site in record.waiting)
         promise = Promise(record.id, record.dataset, destinations, plan.end_round)
+        failure: Failure
         if saved_round_s != settings.round_s:
             lag_s = record.due_s - (plan.end_round + 1) * saved_round_s
             promise.end_round = settings.round_at(record.due_s - max(0, lag_s)) - 1
-            promise.cause = "the length of a slot was changed in the cluster file"
+            failure = ClusterFileChanged("round", saved_round_s, settings.round_s)
         elif gone := [ends for ends in plan.links if ends not in backbone.link]:
-            sites = [f"site {site}" for site in gone[0] if site not in self._number]
-            promise.cause = f"{(sites or ['link ' + '-'.join(gone[0])])[0]} was removed from the cluster file"
+            sites = [site for site in gone[0] if site not in self._number]
+            failure = RemovedFromClusterFile(site=sites[0]) if sites else RemovedFromClusterFile(link=gone[0])
         else:
-            promise.plan, promise.cause = plan_from(plan, backbone), plan.cause
-            promise.causes = {self._number[site]: cause for site, cause in plan.causes.items() if site in self._number}
+            promise.plan = plan_from(plan, backbone)
             return promise
+        self.losses.plan_discarded(record, destinations, failure)
         self._outbox.save("plan", record.id, plan_record(promise, backbone, settings.round_s))
         return promise
 
@@ -142,7 +145,6 @@ class Requests:
         if record.state == "active":
             self._sites.pinned.setdefault(record.dataset.id, self._orders.next_stamp)
             self._activate(record)
-            self.warnings.watch(record)
             self._unacknowledged.accept(record, now_s, due_soon=self._orders.hasten(self._planner.promises[record.id]))
         else:
             self._tell_refused(record, now_s)
@@ -164,7 +166,8 @@ class Requests:
             self._planner.advance(now_s)
             if may_have_moved or promise.plan.first_round >= self._planner.first_round:
                 self._unacknowledged.accept(record, now_s, due_soon=False)
-                self.warnings.watch(record)
+                self.losses.orders_withheld(promise)
+                self.warnings.note(record)
             else:
                 record.promised_s, record.refusal = None, LAPSED
                 self._tell_refused(record, now_s)
@@ -219,14 +222,8 @@ class Requests:
         checked_for = set(holding.checked_for)
         for record in list(self.active.get(dataset, ()) if checked_for else ()):
             if record.id in checked_for and site in record.waiting:
-                record.completed_s[site] = at_s = max(record.submitted_s, min(holding.landed_s or now_s, now_s))
-                record.warned.pop(site, None)
-                record.obstacles.pop(site, None)
-                late_s, about = at_s - record.due_s, {"request": record.id, "site": site}
-                if late_s > 0:
-                    self._outbox.tell(now_s, "complete_late", f"verified, {format_duration(late_s)} late", **about)
-                else:
-                    self._outbox.tell(now_s, "complete", f"verified, with {format_duration(-late_s)} to spare", **about)
+                at_s = max(record.submitted_s, min(holding.landed_s or now_s, now_s))
+                self.warnings.landed(record, site, at_s, now_s)
                 self._planner.promises[record.id].destinations -= {self._number[site]}
                 self._sites.stale_datasets.add(dataset)
                 self._owe(record, site, -1)
@@ -237,11 +234,14 @@ class Requests:
         if len(record.completed_s) == len(record.destinations):
             self.end(record, "complete_late" if max(record.completed_s.values()) > record.due_s else "complete", now_s)
         elif record.dropped and not record.waiting:
-            self._outbox.tell(now_s, "cancelled", next(iter(record.dropped.values())), request=record.id)
+            self._outbox.tell(
+                now_s, "cancelled", str(RemovedFromClusterFile(site=record.dropped[0])), request=record.id
+            )
             self.end(record, "cancelled", now_s)
 
     def end(self, record: RequestRecord, state: RequestState, now_s: float) -> None:
         record.state, record.ended_s, dataset = state, now_s, record.dataset.id
+        self.warnings.cancel(record)
         self._planner.withdraw(promise := self._planner.promises[record.id])
         self._orders.list_bookings(promise)
         self._outbox.save("plan", record.id, None)
@@ -268,10 +268,9 @@ class Requests:
         """Newest first."""
         name, has_value, value = (label or "").partition("=")
         for record in reversed(self.by_id.values()):
-            trouble = record.state == "active" and ("will_miss" if record.warned else record.risk and "at_risk")
             labelled = not label or (record.labels.get(name) == value if has_value else name in record.labels)
             shown = labelled and record.id not in self._unacknowledged.inherited
-            if shown and state in (None, record.state, trouble) and dataset in (None, record.dataset.id):
+            if shown and state in (None, record.state, record.alert) and dataset in (None, record.dataset.id):
                 yield record
 
     def _save(self, record: RequestRecord) -> None:

@@ -3,15 +3,15 @@
 import math
 from collections.abc import Mapping
 from dataclasses import dataclass, field
-from functools import reduce
 from itertools import islice
-from operator import or_
 from typing import NamedTuple
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from duecast.controller.state_machine.records import DatasetRecord, Outbox, saved_in
 from duecast.model.api import SiteView
+from duecast.model.causes import ChunksLost, Failure, Loss, MoverRestarted, SiteDown, SourceChanged
 from duecast.model.chunks import Chunks, from_runs, runs
 from duecast.model.orders import MOST_TROUBLES, Holding, Inventory, MoverState
 from duecast.model.topology import Site
@@ -37,6 +37,13 @@ class TroublesRecord(Struct, frozen=True):
     told: int = 0
 
 
+class Interruption(NamedTuple):
+    """A failure that has held up a site's work, and the last time at which it is known to have done so."""
+
+    loss: Loss
+    until_s: float
+
+
 @dataclass
 class SiteState:
     heard_s: float
@@ -58,6 +65,10 @@ class SiteState:
     unlisted: set[str] | None = None
     """While a full inventory is arriving in pages: what the site was thought to hold, and has not yet listed."""
     removals: set[str] = field(default_factory=set)
+    interruptions: dict[type[Failure], Interruption] = field(default_factory=dict)
+    """The latest of each kind."""
+    changed_originals: frozenset[str] = frozenset()
+    """The datasets whose published files are no longer what they were."""
     unpacking_bytes: int = 0
     """Space that landing its promised datasets will take."""
 
@@ -76,8 +87,10 @@ class SiteState:
 class Change(NamedTuple):
     holdings: dict[str, Holding]
     """Of the known datasets that were reported on."""
-    lost: bool
-    """The site no longer holds something that it did."""
+    lost: dict[str, tuple[Chunks, Loss]]
+    """For each pinned dataset of which the site holds less than it did: the chunks that are gone, and why."""
+    failed: bool
+    """The site has a failure that it did not have a moment ago."""
     regained: bool
     """Chunks that were loose can now be relied on, as happens just after a site's return."""
 
@@ -88,15 +101,16 @@ class Sites:
         silence_s = planner.settings.silence_s
         self._states = [SiteState(now_s - silence_s + min(silence_s, TAKEOVER_S)) for _ in self._names]
         numbers = planner.backbone.site
-        planner.down = {numbers[name] for name, _ in saved_in(saved, "site", DownRecord) if name in numbers}
+        down = {numbers[name]: record for name, record in saved_in(saved, "site", DownRecord) if name in numbers}
+        planner.down = set(down)
+        self._down_s = {site: record.since_s for site, record in down.items()}
+        """When each site was last called down."""
         self.awaited = set(range(len(self._names))) - planner.down
         """Sites that are thought to be up, and have not yet reported to this leader."""
         self._missed: set[int] = set()
         """Those of them whose links have died meanwhile. They were away, though never called down."""
         self._heard_any_s = -math.inf
         self._troubles = dict(saved_in(saved, "troubles", TroublesRecord))
-        self.lost_last_copy: dict[str, int] = {}
-        """For a pinned dataset, the site that most recently lost a chunk that no other held."""
         self.stale_datasets: set[str] = set()
         """Whose holdings have changed since the last replan."""
         self.pinned: dict[str, tuple[int, int]] = {}
@@ -127,6 +141,7 @@ class Sites:
 
     def take(self, site: int, inventory: Inventory, known: Mapping[str, DatasetRecord], now_s: float) -> Change:
         state = self._states[site]
+        failed = self._take_failures(site, inventory, now_s)
         if not state.has_reported:
             state.first_obeyed = inventory.obeying
         state.heard_s, state.boot, state.number, state.obeying = (
@@ -150,8 +165,13 @@ class Sites:
             self._tell_troubles(site, inventory, now_s)
         loose = sorted(state.loose.keys() & self.pinned.keys())
         holdings = self._reported(state, inventory, known, loose)
-        losses = [self._hold(site, known[dataset], holding) for dataset, holding in holdings.items()]
-        return Change(holdings, any(losses), not state.datasets.isdisjoint(loose))
+        gone = {dataset: self._hold(site, known[dataset], holding) for dataset, holding in holdings.items()}
+        lost = {
+            dataset: (chunks, Loss(self.why_lost(site, dataset, chunks), now_s))
+            for dataset, chunks in gone.items()
+            if chunks
+        }
+        return Change(holdings, lost, failed, not state.datasets.isdisjoint(loose))
 
     def _reported(
         self, state: SiteState, inventory: Inventory, known: Mapping[str, DatasetRecord], loose: list[str]
@@ -177,6 +197,41 @@ class Sites:
             del state.unknown[dataset]
         return {dataset: holding for dataset, holding in reported.items() if dataset in known}
 
+    def _take_failures(self, site: int, inventory: Inventory, now_s: float) -> bool:
+        """Returns whether any is new. A mover speaks only for its own site, whichever it names."""
+        state, name, round_s = self._states[site], self._names[site], self._planner.settings.round_s
+        reported = [replace(failure, site=name) for failure in inventory.failures]
+        state.changed_originals = frozenset(each.dataset for each in reported if isinstance(each, SourceChanged))
+        losses = [Loss(each, now_s) for each in reported if not isinstance(each, SourceChanged)]
+        if outage := self.outage(site):
+            losses.append(outage)
+        elif state.has_reported and inventory.boot != state.boot:
+            losses.append(Loss(MoverRestarted(name), now_s))
+        failed = False
+        for loss in losses:
+            earlier = state.interruptions.get(type(loss.failure))
+            goes_on = earlier if earlier and earlier.until_s >= now_s else None
+            # Work does not resume at once: the mover has yet to get its orders, and to reach its neighbours.
+            state.interruptions[type(loss.failure)] = Interruption(goes_on.loss if goes_on else loss, now_s + round_s)
+            failed |= not goes_on
+        return failed
+
+    def outage(self, site: int) -> Loss | None:
+        """None unless the site is down."""
+        return Loss(SiteDown(self._names[site]), self._down_s[site]) if site in self._planner.down else None
+
+    def failure(self, site: int, since_s: float) -> Loss | None:
+        """The latest failure that has held up the site's work since that time."""
+        recent = (each.loss for each in self._states[site].interruptions.values() if each.until_s >= since_s)
+        return self.outage(site) or max(recent, key=lambda loss: loss.since_s, default=None)
+
+    def why_lost(self, site: int, dataset: str, chunks: Chunks) -> Failure:
+        """A mover that has restarted without its orders may still have the chunks, although no plan can count on it."""
+        state, name = self._states[site], self._names[site]
+        if not chunks & ~state.loose.get(dataset, 0):
+            return MoverRestarted(name)
+        return SourceChanged(name, dataset) if dataset in state.changed_originals else ChunksLost(name)
+
     def _tell_troubles(self, site: int, inventory: Inventory, now_s: float) -> None:
         troubles, boot, first = (
             inventory.troubles[:MOST_TROUBLES],
@@ -196,7 +251,8 @@ class Sites:
         record = self._troubles.get(self._names[site], TroublesRecord())
         return record.boot, record.told
 
-    def _hold(self, site: int, record: DatasetRecord, holding: Holding) -> bool:
+    def _hold(self, site: int, record: DatasetRecord, holding: Holding) -> Chunks:
+        """Returns the chunks of a pinned dataset that the site no longer holds."""
         dataset, state = record.dataset, self._states[site]
         chunks = from_runs(holding.runs) & dataset.whole
         landed = holding.landed and chunks == dataset.whole
@@ -211,14 +267,10 @@ class Sites:
         before = self._planner.holdings[dataset.id].get(site, 0)
         self.assume(site, dataset.id, chunks)
         (state.landed.add if landed and chunks else state.landed.discard)(dataset.id)
-        lost = before & ~chunks if dataset.id in self.pinned else 0
-        if lost and lost & ~reduce(or_, self._planner.holdings[dataset.id].values(), 0):
-            self.lost_last_copy[dataset.id] = site
-        return bool(lost)
+        return before & ~chunks if dataset.id in self.pinned else 0
 
     def unpin(self, dataset: str) -> None:
         del self.pinned[dataset]
-        self.lost_last_copy.pop(dataset, None)
         for site, chunks in list(self._planner.holdings[dataset].items()):
             state = self._states[site]
             if dataset not in state.landed and state.has_reported:
@@ -280,6 +332,7 @@ class Sites:
 
     def mark_down(self, site: int, now_s: float) -> None:
         self._planner.down.add(site)
+        self._down_s[site] = now_s
         self.awaited.discard(site)
         self._outbox.save("site", self._names[site], DownRecord(now_s))
         self._outbox.tell(now_s, "site_down", f"site {self._names[site]} is down", site=self._names[site])

@@ -5,9 +5,9 @@ from collections import Counter
 
 import numpy as np
 
-from duecast.controller.state_machine.obstacles import in_hindsight
 from duecast.controller.state_machine.records import RequestRecord
 from duecast.model.api import DestinationState, DestinationView, Hop, RequestView, TimetableView
+from duecast.model.causes import Cause, describe, describe_blockers
 from duecast.model.units import as_datetime, format_duration, format_time
 from duecast.planner.backfill.fetches import Fill
 from duecast.planner.state import Planner
@@ -43,13 +43,13 @@ def request_view(planner: Planner, fill: Fill, record: RequestRecord, now_s: flo
 
 def _ended(record: RequestRecord, name: str) -> DestinationView:
     if name in record.dropped:
-        return DestinationView(
-            name, "will_miss" if record.state == "active" else "cancelled", 0, detail=record.dropped[name]
-        )
+        standing = record.standing(name)
+        return DestinationView(name, standing.state, 0, detail=describe_blockers(standing.cause), cause=standing.cause)
     if (completed_s := record.completed_s.get(name)) is None:
         return DestinationView(name, "cancelled", 0, detail="refused" if record.refusal else "")
     state: DestinationState = "complete" if completed_s <= record.due_s else "complete_late"
-    return DestinationView(name, state, record.dataset.size_bytes, completed=as_datetime(completed_s))
+    cause = record.standing(name).cause if state == "complete_late" else None
+    return DestinationView(name, state, record.dataset.size_bytes, completed=as_datetime(completed_s), cause=cause)
 
 
 def _waiting(
@@ -63,9 +63,11 @@ def _waiting(
     expected_s = estimate_s(
         planner, fill, planner.promises[record.id], site, now_s, max((end for _, end in booked), default=None)
     )
-    state: DestinationState = "will_miss" if name in record.warned else "at_risk" if record.risk else "on_track"
-    cause = name in record.warned and in_hindsight(planner, record.warned[name])
-    if held == dataset.whole:
+    standing = record.standing(name)
+    cause = None if standing.state == "on_track" else standing.cause
+    if cause:
+        detail = in_words(planner, cause)
+    elif held == dataset.whole:
         detail = "every chunk is verified, and the files are being put in place"
     elif booked and not feeding:
         start = format_time(min(first for first, _ in booked) * round_s)
@@ -75,12 +77,18 @@ def _waiting(
         detail = ""
     return DestinationView(
         site=name,
-        state=state,
+        state=standing.state,
         verified_bytes=dataset.bytes_in(held),
-        estimate=as_datetime(expected_s) if expected_s and name not in record.obstacles else None,
+        estimate=as_datetime(expected_s) if expected_s and not standing.cause.blockers else None,
         fed_by=tuple(backbone.ends[link][0] for link in feeding),
-        detail=record.obstacles.get(name) or cause or record.risk or detail,
+        detail=detail,
+        cause=cause,
     )
+
+
+def in_words(planner: Planner, cause: Cause) -> str:
+    """What blocks the destination now, or else what made it late."""
+    return describe_blockers(cause) or describe(cause, {planner.backbone.names[site] for site in planner.down})
 
 
 def estimate_s(

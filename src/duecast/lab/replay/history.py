@@ -94,8 +94,18 @@ class History:
     def _warnings(self) -> Iterator[Line]:
         for event in self._events:
             if event.kind in ("will_miss", "on_track") and event.request:
-                where = {"request": self._by_id[event.request], "site": event.site, "cause": event.detail}
+                where: Line = {"request": self._by_id[event.request], "site": event.site, "cause": event.detail}
+                where["why"] = self._in_scenario_time(msgspec.to_builtins(event.cause))
                 yield {"t": self._clock.scenario_s(event.at_s), "event": event.kind} | where
+
+    def _in_scenario_time(self, value: Any) -> Any:
+        """Converts the times within a cause, which are the fields whose names end in `_s`."""
+        if isinstance(value, dict):
+            return {
+                name: self._clock.scenario_s(each) if name.endswith("_s") else self._in_scenario_time(each)
+                for name, each in value.items()
+            }
+        return [self._in_scenario_time(each) for each in value] if isinstance(value, list | tuple) else value
 
     def _moves(self, site: str, record: Iterable[Line]) -> Iterator[Line]:
         held: defaultdict[str, Chunks] = defaultdict(int)

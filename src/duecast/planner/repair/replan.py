@@ -14,7 +14,7 @@ tried again in every replan, smallest promise first.
 Both functions yield after each promise. At every yield each plan has passed the checker for the destinations it serves.
 """
 
-from collections.abc import Generator, Iterable, Iterator
+from collections.abc import Iterable, Iterator
 from functools import reduce
 from operator import or_
 from typing import NamedTuple
@@ -25,7 +25,6 @@ from duecast.planner.admission.decide import fewer
 from duecast.planner.admission.reroute import book_making_room
 from duecast.planner.budget import Ration
 from duecast.planner.kernel import Bools
-from duecast.planner.repair.causes import blame_hit, blame_shortfall
 from duecast.planner.routing.router import THOROUGH
 from duecast.planner.state import Planner
 from duecast.planner.timetable.plans import END, FIRST, LINK, ROUND, Plan, Promise, chunks_of
@@ -46,12 +45,6 @@ MILDEST, ROOMY, UTMOST = Means(), Means(Limit.CAPACITY, making_room=True), Means
 MEANS = (MILDEST, Means(Limit.CAPACITY), ROOMY, UTMOST)
 
 
-class Outcome(NamedTuple):
-    damaged: list[Promise]
-    at_risk: set[Promise]
-    """Served, but only by the reserve or by a site that is down."""
-
-
 def release(planner: Planner, datasets: set[str]) -> Iterator[None]:
     """Free the bookings that are done, for the datasets whose holdings changed, and drop those that are overdue."""
     graced = planner.now_round - GRACE_ROUNDS
@@ -61,8 +54,6 @@ def release(planner: Planner, datasets: set[str]) -> Iterator[None]:
     for promise in still_promised(planner, stale):
         bookings, wanted = promise.plan.bookings, promise.plan.served & promise.destinations
         sifted = planner.sift(promise, bookings[bookings[:, ROUND] >= graced], wanted)
-        if sifted.short:
-            blame_shortfall(planner, promise, wanted)
         if wanted - sifted.short != promise.plan.served or not np.array_equal(sifted.bookings, bookings):
             with planner.draft() as draft:
                 planner.set_plan(promise, Plan(sifted.bookings, wanted - sifted.short))
@@ -70,7 +61,7 @@ def release(planner: Planner, datasets: set[str]) -> Iterator[None]:
         yield
 
 
-def repair(planner: Planner, *, after_fault: bool) -> Generator[None, None, Outcome]:
+def repair(planner: Planner, *, after_fault: bool) -> Iterator[None]:
     """With no new fault, it mostly tries again what failed before, and spends less on that."""
     first_tries, last_tries = Ration(3 if after_fault else 1), Ration(2)
     damaged = sorted(find_damaged(planner), key=lambda promise: promise.dataset.size_bytes)
@@ -91,8 +82,6 @@ def repair(planner: Planner, *, after_fault: bool) -> Generator[None, None, Outc
             yield
         if promise.id in planner.promises and is_damaged(planner, promise, UTMOST):
             yield from _salvage(planner, promise)
-    left = still_promised(planner, damaged)
-    return Outcome(damaged, {promise for promise in left if _hit(planner, promise, MILDEST).any()})
 
 
 def find_damaged(planner: Planner) -> list[Promise]:
@@ -103,11 +92,13 @@ def find_damaged(planner: Planner) -> list[Promise]:
     down = planner.backbone.mask(planner.down)
     suspect = set(np.flatnonzero(too_full | down[graph.tail] | down[graph.head]).tolist())
     damaged = dict.fromkeys(promise for promise in planner.promises.values() if promise.given_up)
-    for promise in crossing(planner, suspect):
-        if len(hit := promise.plan.bookings[_hit(planner, promise, MILDEST)]):
-            blame_hit(planner, promise, hit)
-            damaged[promise] = None
+    damaged |= dict.fromkeys(each for each in crossing(planner, suspect) if strained(planner, each).any())
     return list(damaged)
+
+
+def strained(planner: Planner, promise: Promise) -> Bools:
+    """Which of its bookings lie on links that are too full without their reserve, or leave a site that is down."""
+    return _hit(planner, promise, MILDEST)
 
 
 def crossing(planner: Planner, links: set[int]) -> list[Promise]:

@@ -6,7 +6,7 @@ and are not kept.
 """
 
 from collections.abc import Iterable, Mapping
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from functools import cached_property
 from typing import TypeAlias
 
@@ -61,15 +61,8 @@ class Promise:
     end_round: int
     """Every booking lies before this round."""
     plan: Plan = NO_PLAN
-    cause: str = ""
-    """The last fault that damaged the plan."""
     reviewed_round: int = 0
     """When its trees were last chosen."""
-    causes: dict[int, str] = field(default_factory=dict)
-    """For each destination, the last fault on the way there. `cause` may concern only some other."""
-
-    def cause_at(self, site: int) -> str:
-        return self.causes.get(site, self.cause)
 
     @property
     def given_up(self) -> frozenset[int]:
