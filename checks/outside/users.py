@@ -47,7 +47,7 @@ class Users:
                 await asyncio.sleep(gap_s)
 
     async def _publish(self, source: str, path: Path, size_bytes: int, dice: random.Random) -> Json | None:
-        body = {"site": source, "path": str(path), "name": path.name}
+        body = {"site": source, "path": str(path), "name": path.name, "symlinks": "keep"}
         published = await self._api.ask("publish", "POST /datasets", body)
         return published.body["dataset"] if published.status == 200 else None
 

@@ -187,7 +187,7 @@ class Rig:
             return answer.status, await (answer.json() if answer.content_type.endswith("json") else answer.text())
 
     async def publish(self, site: str, path: Path | str) -> Dataset:
-        status, body = await self.call(site, "/v1/publish", {"site": site, "path": str(path)})
+        status, body = await self.call(site, "/v1/publish", {"site": site, "path": str(path), "symlinks": "keep"})
         assert status == 200, body
         dataset = msgspec.convert(body, Dataset)
         await until(lambda: self.landed(site, dataset))

@@ -17,6 +17,7 @@ from duecast.mover.listing import Entry, Kind, read_listing
 from duecast.mover.manifest import Manifest, decode_manifest
 from duecast.mover.store.files import delete_tree
 from duecast.mover.store.landing import build_tree
+from duecast.mover.store.parts import Parts
 
 TOP = Entry(Kind.FOLDER, 0, 0o755, 0, 0, b"")
 GOOD = Manifest(1, "name", 1000, 2, (1500,), 0, 52, bytes(64))
@@ -105,8 +106,9 @@ def test_no_listing_writes_outside_its_tree(entries: list[Entry], data: st.DataO
         (folder / "pack").write_bytes(bytes(manifest.pack_bytes))
         (folder / "listing").write_bytes(data.draw(st.just(listing) | mutations(listing)))
         before = (folder / "victim").stat()
+        (parts := Parts(folder, manifest)).look_for_changes()
         with contextlib.suppress(Invalid):
-            build_tree(folder / "top", manifest, [folder / "pack", folder / "listing"])
+            build_tree(folder / "top", manifest, parts)
         assert (folder / "victim").stat() == before
         delete_tree(folder / "top")
         assert sorted(path.name for path in folder.rglob("*")) == ["listing", "pack", "victim"]

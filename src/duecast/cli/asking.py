@@ -1,5 +1,7 @@
 """Asking for a copy: `publish`, `submit`, both at once as `copy`, and `quote`."""
 
+from typing import get_args
+
 import click
 from rich.text import Text
 
@@ -10,7 +12,7 @@ from duecast.cli.options import Patience, patience_options
 from duecast.cli.session import Session, connected
 from duecast.cli.terms import Asked, terms_options
 from duecast.cli.values import read_labels, read_name, read_place
-from duecast.model.api import Submission
+from duecast.model.api import Submission, Symlinks
 from duecast.model.dataset import Dataset
 from duecast.model.errors import DuecastError, Invalid
 from duecast.model.units import format_size, parse_size_bytes
@@ -19,6 +21,13 @@ _name_option = click.option(
     "--name",
     callback=lambda _, __, name: None if name is None else read_name(name, "--name"),
     help="What to call the dataset. Default: the last part of its path.",
+)
+_symlinks_option = click.option(
+    "--symlinks",
+    type=click.Choice(get_args(Symlinks)),
+    default="refuse",
+    help="For symbolic links that leave the tree: refuse them (the default), keep them as they are, "
+    "or follow them within the site's roots and copy what they lead to.",
 )
 _label_option = click.option(
     "--label", "labels", multiple=True, metavar="KEY=VALUE", help="To find it by. May be repeated."
@@ -29,8 +38,9 @@ _key_option = click.option("--key", help="Makes a retry safe: the same key and t
 @click.command()
 @click.argument("place", metavar="SITE:PATH")
 @_name_option
+@_symlinks_option
 @connected
-async def publish(session: Session, place: str, name: str | None) -> None:
+async def publish(session: Session, place: str, name: str | None, symlinks: Symlinks) -> None:
     """Hash a file or folder at a site, so that it can be copied.
 
     The files stay where they are, and must not change while a copy needs them.
@@ -38,7 +48,7 @@ async def publish(session: Session, place: str, name: str | None) -> None:
     \b
       duecast publish ams:/data/checkpoints/step-9000 --name ranker
     """
-    dataset = await _publish(session, place, name)
+    dataset = await _publish(session, place, name, symlinks)
     session.answer(dataset, _published(dataset))
 
 
@@ -74,6 +84,7 @@ async def submit(
 @click.argument("place", metavar="SITE:PATH")
 @terms_options
 @_name_option
+@_symlinks_option
 @_label_option
 @_key_option
 @click.option("--wait/--no-wait", default=True, help="Follow the copy to its end (the default), or stop at the answer.")
@@ -84,6 +95,7 @@ async def copy(
     place: str,
     asked: Asked,
     name: str | None,
+    symlinks: Symlinks,
     labels: tuple[str, ...],
     key: str | None,
     wait: bool,
@@ -99,7 +111,7 @@ async def copy(
     checked_labels = read_labels(labels)
     # Hashing can take an hour. A quote for one byte finds a mistyped site or a past deadline before that.
     await session.client.quote(asked.question(read_place(place)[0], 1))
-    dataset = await _publish(session, place, name)
+    dataset = await _publish(session, place, name, symlinks)
     session.say(_published(dataset))
     return await _submit(session, asked.submission(dataset.id, checked_labels), key, patience if wait else None)
 
@@ -130,12 +142,12 @@ async def quote(session: Session, size: str, source: str, asked: Asked) -> Exit:
     return Exit.REFUSED
 
 
-async def _publish(session: Session, place: str, name: str | None) -> Dataset:
+async def _publish(session: Session, place: str, name: str | None, symlinks: Symlinks) -> Dataset:
     site, path = read_place(place)
     if site in await session.sites_down():
         raise DuecastError(f"site {site} is down, so nothing can be published there")
     with session.busy(f"Hashing {path} at {site}"):
-        return await session.client.publish(site, path, name)
+        return await session.client.publish(site, path, name, symlinks=symlinks)
 
 
 def _published(dataset: Dataset) -> Text:

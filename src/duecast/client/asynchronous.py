@@ -51,9 +51,14 @@ class AsyncClient:
         """The cluster's clock, on which promises are made. The local date until a controller has answered."""
         return self._transport.now_s()
 
-    async def publish(self, site: str, path: str | Path, name: str | None = None) -> Dataset:
-        """Hashes what lies at `path` at that site, however long that takes."""
-        call = _command("POST", "/v1/datasets", api.Publication(site, str(path), name))
+    async def publish(
+        self, site: str, path: str | Path, name: str | None = None, *, symlinks: api.Symlinks = "refuse"
+    ) -> Dataset:
+        """Hashes what lies at `path` at that site, however long that takes.
+
+        A symbolic link that leaves the tree is refused, unless `symlinks` is "keep", or "follow" (within the roots).
+        """
+        call = _command("POST", "/v1/datasets", api.Publication(site, str(path), name, symlinks))
         return (await self._ask(call, api.DatasetView)).dataset
 
     async def submit(self, submission: api.Submission, key: str | None = None) -> api.RequestView:

@@ -48,8 +48,10 @@ class Client:
     def now_s(self) -> float:
         return self._client.now_s()
 
-    def publish(self, site: str, path: str | Path, name: str | None = None) -> Dataset:
-        return self._run(self._client.publish(site, path, name))
+    def publish(
+        self, site: str, path: str | Path, name: str | None = None, *, symlinks: api.Symlinks = "refuse"
+    ) -> Dataset:
+        return self._run(self._client.publish(site, path, name, symlinks=symlinks))
 
     def submit(self, submission: api.Submission, key: str | None = None) -> api.RequestView:
         return self._run(self._client.submit(submission, key))

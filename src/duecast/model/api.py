@@ -1,7 +1,7 @@
 """The bodies of the HTTP API: what users ask, and what they are told."""
 
 from datetime import datetime
-from typing import Annotated, Literal
+from typing import Annotated, Literal, TypeAlias
 
 from msgspec import Meta, Struct
 
@@ -23,10 +23,18 @@ class Caller(Struct, frozen=True):
     tenant: str = "default"
 
 
-class Publication(Struct, frozen=True, forbid_unknown_fields=True):
+Symlinks: TypeAlias = Literal["refuse", "keep", "follow"]
+"""What to do with a symbolic link that leaves the published tree. Links that stay inside it are always kept."""
+
+
+class Publication(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
     site: Text
     path: Annotated[str, Meta(min_length=1, max_length=4096)]
     name: Name | None = None
+    symlinks: Annotated[
+        Symlinks,
+        Meta(description="For links that leave the tree: refuse them, keep them, or copy what they lead to."),
+    ] = "refuse"
 
 
 class Terms(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):

@@ -9,6 +9,7 @@ from functools import partial
 from typing import Any, TypeVar
 from weakref import WeakSet
 
+from duecast.model.api import Publication
 from duecast.model.chunks import Chunks
 from duecast.model.dataset import Dataset
 from duecast.model.errors import Conflict, Invalid, NotFound
@@ -87,6 +88,15 @@ class Keeper:
             if copy.stored.landed and copy.has_replica:
                 self.record.complete(copy)
 
+    async def recover_more(self) -> None:
+        """Takes in the copies that could not be read at the start, and passes on what the store has to tell."""
+        copies, notices = await on(self.threads.chores, self.store.recover_more)
+        for notice in notices:
+            self.trouble(notice)
+        for copy in copies:
+            self.take_in(copy)
+            self.check_soon(copy, copy.stored.dataset.whole)
+
     def take_in(self, copy: Copy) -> None:
         if copy not in self._freed:
             self.copies[copy.stored.dataset.id] = copy
@@ -101,6 +111,8 @@ class Keeper:
         stock = self.core.stocks.get(dataset)
         if stock and (lost := stock.held & ~stored.held):
             self._note_loss(copy, lost)
+        elif stock and stock.landed and not stored.landed:
+            self._note_flaw(copy)
         self.core.takes(dataset, copy.footprint)
         self.core.holds(stored)
         self.changed(dataset)
@@ -110,6 +122,9 @@ class Keeper:
         self.record.dropped(dataset.id, lost)
         self.trouble(f"{lost.bit_count()} chunk(s) of {dataset.folder} are damaged or gone{where}")
 
+    def _note_flaw(self, copy: Copy) -> None:
+        self.trouble(f"{copy.location!r} is no longer {copy.stored.dataset.folder} as published, but no chunk is lost")
+
     def trouble(self, text: str) -> None:
         now_s = time.monotonic()
         self._troubled_s = {old: at_s for old, at_s in self._troubled_s.items() if now_s - at_s < TROUBLE_AGAIN_S}
@@ -118,8 +133,9 @@ class Keeper:
             log.warning("%s", text)
             self.core.trouble(text)
 
-    async def publish(self, path: str, name: str | None) -> Dataset:
-        copy = await self.threads.jobs.run(lambda: self.store.publish(path, name, self.core.settings.chunk_bytes))
+    async def publish(self, publication: Publication) -> Dataset:
+        terms = publication.path, publication.name, self.core.settings.chunk_bytes, publication.symlinks
+        copy = await self.threads.jobs.run(partial(self.store.publish, *terms))
         if copy in self._freed:
             raise Conflict("the dataset was removed while it was being published; publish it again")
         self.take_in(copy)
@@ -142,8 +158,8 @@ class Keeper:
         self.check_soon(copy, copy.stored.held)
 
     async def look_over(self, needed: set[str]) -> None:
-        """Notices trees that were deleted, and needed ones that are back: an original may be the only copy there is."""
-        kept = [copy for copy in self.copies.values() if copy.stored.kept]
+        """Notices trees that were deleted, and chunks that are back: they may be the only ones there are."""
+        kept = [copy for copy in self.copies.values() if copy.stored.kept or copy.unreadable]
         vanished = await self.threads.jobs.run(lambda: set(filter(_has_vanished, kept)))
         for copy in kept:
             dataset, held, *_ = copy.stored
@@ -151,6 +167,8 @@ class Keeper:
                 self.check_soon(copy, held)
             elif dataset.id in needed and held != dataset.whole:
                 self.check_soon(copy, dataset.whole & ~held)
+            elif copy.unreadable:
+                self.check_soon(copy, copy.unreadable)
 
     async def watch_buckets(self) -> None:
         """What lies in a bucket that keeps failing is reported as gone, and is held again as soon as it answers."""

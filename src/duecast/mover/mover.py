@@ -142,6 +142,7 @@ class Mover:
                 await self._keeper.threads.jobs.run(self._keeper.store.sweep)
             except OSError as error:
                 self._keeper.trouble(f"cannot delete from the store: {error}")
+            await self._keeper.recover_more()
             await asyncio.sleep(self._core.timing.stall_s)
 
     async def _recheck(self) -> None:

@@ -189,7 +189,7 @@ class Server:
             raise Invalid("site", f"this is {self._keeper.core.site}")
         if publication.name and publication.name.endswith("\n"):
             raise Invalid("name", "is not a plain name")
-        return _json(await self._keeper.publish(publication.path, publication.name))
+        return _json(await self._keeper.publish(publication))
 
     async def _verify(self, request: web.Request) -> web.Response:
         self.require_controller(request)

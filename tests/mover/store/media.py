@@ -95,8 +95,10 @@ def fill(copy: Copy, source: Copy) -> Copy:
 
 
 def lacking(copy: Copy) -> int:
+    """As `duecast verify` counts: a tree that has all its bytes, but is not as published, lacks one chunk."""
     copy.verify(copy.stored.dataset.whole)
-    return copy.stored.dataset.chunks - copy.stored.held.bit_count()
+    stored = copy.stored
+    return max(stored.dataset.chunks - stored.held.bit_count(), stored.kept and not stored.landed)
 
 
 def land(site: FolderSite, source: Copy) -> Copy:

@@ -6,6 +6,7 @@ from functools import partial
 from pathlib import Path
 from typing import TypeVar
 
+from duecast.model.api import Publication
 from duecast.model.chunks import Chunks, runs
 from duecast.model.dataset import Dataset
 from duecast.model.errors import Conflict, DuecastError, Unavailable
@@ -22,8 +23,8 @@ class LeadKeeper(Keeper):
 
     door: Path
 
-    async def publish(self, path: str, name: str | None) -> Dataset:
-        return await self._as_lead(super().publish(path, name))
+    async def publish(self, publication: Publication) -> Dataset:
+        return await self._as_lead(super().publish(publication))
 
     async def verify(self, dataset: str) -> tuple[int, str]:
         return await self._as_lead(super().verify(dataset))
@@ -68,4 +69,7 @@ class FollowerKeeper(Keeper):
                 self.trouble(f"cannot read {dataset.folder} as it should be")
 
     def _note_loss(self, copy: Copy, lost: Chunks) -> None:
+        pass
+
+    def _note_flaw(self, copy: Copy) -> None:
         pass

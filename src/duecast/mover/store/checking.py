@@ -3,6 +3,7 @@
 import os
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
+from functools import partial
 from typing import Protocol, TypeAlias
 
 from blake3 import blake3
@@ -10,8 +11,8 @@ from blake3 import blake3
 from duecast.model.chunks import Chunks, members
 from duecast.model.dataset import Dataset
 from duecast.mover.manifest import Manifest
-from duecast.mover.store.files import DAMAGE
-from duecast.mover.store.interface import BLOCK_BYTES, Damaged
+from duecast.mover.store.files import GONE, UNREADABLE, patiently
+from duecast.mover.store.interface import BLOCK_BYTES, Damaged, Unreadable
 
 Read: TypeAlias = Callable[[int, int], bytes]
 """So many bytes of the stream, from an offset."""
@@ -23,15 +24,18 @@ class Owner(Protocol):
 
     def check_in_use(self) -> None: ...
 
+    def note_unreadable(self, chunk: int) -> None: ...
+
 
 @contextmanager
 def as_damage() -> Iterator[None]:
     try:
         yield
     except OSError as error:
-        if error.errno not in DAMAGE:
+        if error.errno not in GONE | UNREADABLE:
             raise
-        raise Damaged(f"{os.fsdecode(error.filename or '')!r}: {error.strerror}") from None
+        kind = Damaged if error.errno in GONE else Unreadable
+        raise kind(f"{os.fsdecode(error.filename or '')!r}: {error.strerror}") from None
 
 
 def checked_blocks(chunk: int, owner: Owner, read: Read, block_bytes: int = BLOCK_BYTES) -> Iterator[bytes]:
@@ -40,8 +44,12 @@ def checked_blocks(chunk: int, owner: Owner, read: Read, block_bytes: int = BLOC
     end = start + owner.dataset.bytes_in(1 << chunk)
     for offset in range(start, end, block_bytes):
         owner.check_in_use()
-        with as_damage():
-            block = read(offset, min(block_bytes, end - offset))
+        try:
+            with as_damage():
+                block = patiently(partial(read, offset, min(block_bytes, end - offset)))
+        except Unreadable:
+            owner.note_unreadable(chunk)
+            raise
         hasher.update(block)
         if offset + len(block) == end and hasher.digest() != owner.manifest.hash_of(chunk):
             raise Damaged("it does not match its hash")

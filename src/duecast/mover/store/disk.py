@@ -2,6 +2,8 @@
 
 datasets/<id>/        see `held`
 replicas/<folder>/    landed trees, and nothing else
+displaced/            what users had changed in a replica that was repaired or removed; see `replicas`. Never deleted
+removed/              folders of datasets that are gone, each with its replica, until that has been deleted
 scrap/                whatever is half made or half deleted; emptied at every start
 removals/             replicas that are still to be deleted from a bucket
 crew/                 only if several movers share the store; see `crew.seat`
@@ -11,35 +13,44 @@ format-1              an empty file, whose name gives the version of all this
 """
 
 import fcntl
+import itertools
 import os
 import threading
 import uuid
-from collections.abc import Iterator, Sequence
-from contextlib import AbstractContextManager, contextmanager
+from collections import defaultdict, deque
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import AbstractContextManager, contextmanager, suppress
+from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING
 
 from blake3 import blake3
 
 from duecast.config import Cluster, is_bucket_url
+from duecast.model.api import Symlinks
 from duecast.model.errors import Conflict, Invalid
 from duecast.mover.core.space import Vacancy
 from duecast.mover.manifest import HASH_BYTES, Manifest, decode_manifest
+from duecast.mover.scheduler import Lock
 from duecast.mover.store.copy import DiskCopy
 from duecast.mover.store.files import (
-    DAMAGE,
+    GONE,
     delete_tree,
+    look_up,
     move_folder,
     opened,
+    patiently,
     replace_file,
     sync_path,
     vacancy_of,
     write_all,
 )
-from duecast.mover.store.held import Premises
+from duecast.mover.store.held import HeldChunks, Premises
+from duecast.mover.store.index import Names
 from duecast.mover.store.interface import Copy
-from duecast.mover.store.survey import Hasher, confine, survey
-from duecast.mover.store.tree import Tree
+from duecast.mover.store.replicas import Displacer, prune, would_change
+from duecast.mover.store.survey import Bounds, Hasher, survey
+from duecast.mover.store.tree import FolderTree, Tree, names_of
 
 if TYPE_CHECKING:
     from duecast.mover.store.buckets.shelf import Buckets
@@ -47,6 +58,9 @@ if TYPE_CHECKING:
 
 FORMAT = "format-1"
 CREW, ARRIVED = "crew", "arrived"
+MAX_NOTICES = 64
+_REMOVED = "removed@"
+"""A replica that is renamed to this, and its own name, in its dataset's folder has been removed, whatever follows."""
 
 
 @contextmanager
@@ -56,7 +70,7 @@ def locked(folder: Path, *, shared: bool) -> Iterator[Path]:
         # Recovery discards what it cannot read, so it must never see what a later version wrote.
         if others := {path.name for path in folder.glob("format-*")} - {FORMAT}:
             raise Invalid("store", f"{folder} has {max(others)}, and this mover reads {FORMAT}")
-        for name in "datasets", "replicas", "scrap":
+        for name in "datasets", "replicas", "removed", "scrap":
             (folder / name).mkdir(parents=True, exist_ok=True)
         (folder / FORMAT).touch()
         sync_path(folder)
@@ -107,66 +121,170 @@ class DiskStore:
     def __init__(self, folder: Path, roots: Sequence[Path], buckets: "Buckets | None") -> None:
         self._folder, self._roots, self._buckets = folder, roots, buckets
         self._real = folder.resolve()  # a lead's door may be shut at any time
-        self._premises = Premises(folder, self.scratch, buckets, vacancy_of(self._real).block_bytes)
+        self._notices: deque[str] = deque(maxlen=MAX_NOTICES)
+        self._premises = Premises(
+            folder,
+            self.scratch,
+            buckets,
+            vacancy_of(self._real).block_bytes,
+            roots,
+            self._claim_name,
+            self._notices.append,
+        )
         self._copies: dict[str, DiskCopy] = {}
+        self._unread: set[str] = set()
+        """Datasets whose folders could not be read. They are left alone, and tried again."""
+        self._half_removed: dict[str, DiskCopy] = {}
+        self._namesakes: defaultdict[str, dict[HeldChunks, str | None]] = defaultdict(dict)
+        """For each usual name of a replica, the copies that have it, and the name that each has claimed."""
+        self._lodgers: set[DiskCopy] = set()
+        """The copies that have had an original inside some replica."""
         self._scrap: list[Path] = []
-        self._lock = threading.Lock()
+        self._lock = Lock()
         self._closed = threading.Event()
         self.hasher = Hasher(self._closed)
 
     def recover(self) -> tuple[list[Copy], list[str]]:
-        self._scrap = list((self._folder / "scrap").iterdir())
-        losses = []
-        for folder in sorted((self._folder / "datasets").iterdir()):
-            try:
-                copy = self._copy(decode_manifest((folder / "manifest").read_bytes(), folder.name))
+        self._scrap = patiently(lambda: list((self._folder / "scrap").iterdir()))
+        self._unread = patiently(lambda: {folder.name for folder in (self._folder / "datasets").iterdir()})
+        return self.recover_more()
+
+    def recover_more(self) -> tuple[list[Copy], list[str]]:
+        copies: list[Copy] = []
+        for dataset in sorted(self._unread):
+            with self._lock:
+                try:
+                    if dataset in self._unread and (copy := patiently(partial(self._load_copy, dataset))):
+                        copies.append(copy)
+                except OSError as error:
+                    self._notices.append(f"cannot read dataset {dataset[:12]}, and will try again: {error}")
+        return copies, [self._notices.popleft() for _ in range(len(self._notices))]
+
+    def _load_copy(self, dataset: str, manifest: Manifest | None = None) -> DiskCopy | None:
+        """Returns None if the folder is of no use, and has been discarded. Only proof of that will do."""
+        folder, copy = self._folder / "datasets" / dataset, None
+        try:
+            if not any(path.name.startswith(_REMOVED) for path in folder.iterdir()):
+                copy = self._copy(manifest or decode_manifest((folder / "manifest").read_bytes(), dataset))
                 copy.load()
-                self._copies[folder.name] = copy
-            except (Invalid, OSError) as error:
-                if isinstance(error, OSError) and error.errno not in DAMAGE:
-                    raise
-                losses.append(f"lost what it knew of dataset {folder.name[:12]}: {error}")
-                self._discard(folder)
-        return list(self._copies.values()), losses
+        except (Invalid, OSError) as error:
+            if isinstance(error, OSError) and error.errno not in GONE:
+                raise
+            self._notices.append(f"lost what it knew of dataset {dataset[:12]}: {error}")
+            copy = None
+        if copy:
+            self._enter(copy)
+        elif look_up(folder):
+            self._discard(folder)
+        self._unread.discard(dataset)
+        return copy
+
+    def _enter(self, copy: DiskCopy) -> None:
+        self._copies[copy.dataset.id] = copy
+        self._namesakes[copy.dataset.folder].setdefault(copy, None)
+        if any(Path(tree.location).is_relative_to(self._real / "replicas") for tree in copy.home.originals):
+            self._lodgers.add(copy)
 
     def create(self, manifest: Manifest) -> DiskCopy:
         copy = self._copy(manifest)
+        dataset = copy.dataset.id
         with self._lock:
-            if copy.dataset.id not in self._copies:
+            if dataset in self._half_removed:
+                self._finish_removal(dataset)
+            if dataset not in self._copies and look_up(copy.folder):  # it could not be read, or could not be synced
+                self._unread.add(dataset)
+                with suppress(NotADirectoryError):
+                    replace_file(copy.folder / "manifest", manifest.encode())
+                sync_path(copy.folder.parent)
+                self._load_copy(dataset, manifest)
+            if dataset not in self._copies:
                 with self.scratch() as draft:
                     draft.mkdir()
                     for name, data in (
                         ("manifest", manifest.encode()),
-                        ("held", bytes(2 * -(-copy.dataset.chunks // 8))),
+                        ("held", bytes(2 * -(-copy.dataset.chunks // 8) + 1)),
                     ):
                         with opened(draft / name, os.O_WRONLY | os.O_CREAT) as file:
                             write_all(file, data, 0)
                             os.fsync(file)
                     sync_path(draft)
-                    if copy.folder.exists():  # a removal failed halfway
-                        self._discard(copy.folder)
                     draft.rename(copy.folder)
-                self._copies[copy.dataset.id] = copy
                 sync_path(copy.folder.parent)
-            return self._copies[copy.dataset.id]
+                self._enter(copy)
+            return self._copies[dataset]
 
-    def publish(self, path: str, name: str | None, chunk_bytes: int) -> Copy:
+    def publish(self, path: str, name: str | None, chunk_bytes: int, symlinks: Symlinks = "keep") -> Copy:
         with self.scratch() as listing:
-            tree = self._survey(path, name, chunk_bytes, listing)
+            tree, fingerprint = self._survey(path, name, chunk_bytes, listing, symlinks)
             copy = self.create(tree.manifest)
-            copy.adopt(tree)
+            copy.adopt(tree, fingerprint)
+        with self._lock:
+            if self._copies.get(copy.dataset.id) is copy:
+                self._enter(copy)
         return copy
 
     def remove(self, copy: Copy) -> None:
+        dataset = copy.stored.dataset
         with self._lock:
-            own = self._copies.pop(copy.stored.dataset.id)
-            own.retire()
-            # The replica goes first: a crash in between must not leave one that nobody knows of.
-            if self._buckets:
-                self._buckets.release(own.folder)
-            if own.has_replica and not own.in_bucket and os.path.lexists(own.replica):
-                self._discard(own.replica)
+            own = self._half_removed[dataset.id] = self._copies.pop(dataset.id)
+            self._lodgers.discard(own)
+            self._finish_removal(dataset.id)
+
+    def _finish_removal(self, dataset: str) -> None:
+        """The replica goes first: a crash in between must not leave one that nobody knows of."""
+        own = self._half_removed[dataset]
+        own.retire()
+        if self._buckets:
+            self._buckets.release(own.folder)
+        if own.has_replica and not own.in_bucket:
+            name = Path(own.location).name
+            replica, namesakes = self._folder / "replicas" / name, self._namesakes[own.dataset.folder]
+            if any(other is not own and other.home.has_written_to(name) for other in namesakes):
+                pass  # an earlier version let two datasets share a folder
+            elif spared := self._originals_in(name, own):  # they must stay where they are throughout
+                prune(replica, own.folder / "listing", own.manifest, self._displacer(name), spared)
+            elif look_up(replica):
+                move_folder(replica, own.folder / (_REMOVED + name))
+                sync_path(replica.parent)
+        if look_up(own.folder):
             self._discard(own.folder)
+        sync_path(own.folder.parent)
+        del self._half_removed[dataset], self._namesakes[own.dataset.folder][own]
+        if not self._namesakes[own.dataset.folder]:
+            del self._namesakes[own.dataset.folder]
+
+    def _claim_name(self, copy: HeldChunks) -> str:
+        """NAME@ID with 12 digits of the id, unless that is taken. Then with all of them, and at worst a number too."""
+        dataset = copy.dataset
+        in_full = f"{dataset.name}@{dataset.id}"
+        present = [Path(copy.location).name] * copy.has_replica
+        for name in itertools.chain(present, [dataset.folder, in_full], (f"{in_full}.{n}" for n in itertools.count(2))):
+            with self._lock:
+                copy.check_in_use()
+                originals = self._originals_in(name, None)
+            if would_change(copy.folder / "listing", copy.manifest, originals):
+                continue
+            with self._lock:
+                namesakes = self._namesakes[dataset.folder]
+                others = [(other, claim) for other, claim in namesakes.items() if other is not copy]
+                is_taken = any(claim == name or other.home.has_written_to(name) for other, claim in others)
+                may_be_taken = name == dataset.folder and any(each[:12] == dataset.id[:12] for each in self._unread)
+                if not is_taken and (name in present or not may_be_taken):
+                    namesakes[copy] = name
+                    break
+        if name not in (dataset.folder, *present):
+            self._notices.append(f"{dataset.folder} lands as {name}, since another dataset has files under that name")
+        return name
+
+    def _originals_in(self, name: str, except_of: DiskCopy | None) -> list[Names]:
+        """What has been published inside a replica, as paths below its top."""
+        top = names_of(self._real / "replicas" / name)
+        trees = (tree for copy in self._lodgers - {except_of} for tree in copy.home.originals)
+        paths = (tree.path() for tree in trees if isinstance(tree, FolderTree))
+        return [path[len(top) :] for path in paths if path[: len(top)] == top]
+
+    def _displacer(self, name: str) -> Displacer:
+        return Displacer(self._folder, name, self._notices.append)
 
     def close(self) -> None:
         """Makes long jobs give up soon."""
@@ -177,10 +295,47 @@ class DiskStore:
             copy.retire()
 
     def sweep(self) -> None:
-        while self._scrap and not self._closed.is_set():
-            delete_tree(self._scrap.pop())
-        if self._buckets:
-            self._buckets.sweep()
+        """What cannot be deleted holds up nothing else, and is tried again the next time."""
+        jobs: list[Callable[[], None]] = [partial(self._retry_removal, each) for each in list(self._half_removed)]
+        jobs += [partial(self._delete_removed, folder) for folder in (self._folder / "removed").iterdir()]
+        jobs += [partial(self._delete_scrap, path) for path in list(self._scrap)]
+        jobs += [self._buckets.sweep] if self._buckets else []
+        failure = None
+        for job in itertools.takewhile(lambda _: not self._closed.is_set(), jobs):
+            try:
+                job()
+            except OSError as error:
+                failure = error
+        if failure:
+            raise failure
+
+    def _retry_removal(self, dataset: str) -> None:
+        with self._lock:
+            if dataset in self._half_removed:
+                self._finish_removal(dataset)
+
+    def _delete_scrap(self, path: Path) -> None:
+        delete_tree(path)
+        self._scrap.remove(path)
+
+    def _delete_removed(self, folder: Path) -> None:
+        """What users had added to the replica goes back to where they put it, unless that place is taken by now."""
+        is_folder = not folder.is_symlink() and folder.is_dir()
+        for replica in [path for path in folder.iterdir() if path.name.startswith(_REMOVED)] if is_folder else ():
+            name = replica.name.removeprefix(_REMOVED)
+            displacer, home = self._displacer(name), self._folder / "replicas" / name
+            with suppress(Invalid, FileNotFoundError):  # with no manifest, nothing is known to be the store's
+                manifest = decode_manifest((folder / "manifest").read_bytes(), folder.name.partition(".")[0])
+                prune(replica, folder / "listing", manifest, displacer)
+            if look_up(replica) and look_up(home):
+                displacer.take(replica)
+            elif look_up(replica):
+                move_folder(replica, home)
+                sync_path(home.parent)
+                self._notices.append(
+                    f"{name} is removed, but its folder stays: Duecast did not write all that is in it"
+                )
+        delete_tree(folder)
 
     def try_buckets_again(self) -> list[str]:
         return self._buckets.try_again() if self._buckets else []
@@ -218,17 +373,24 @@ class DiskStore:
     def _save(self, name: str, data: bytes) -> None:
         replace_file(self._folder / name, blake3(data).digest() + data)
 
-    def _survey(self, path: str, name: str | None, chunk_bytes: int, listing: Path) -> Tree:
+    def _survey(
+        self, path: str, name: str | None, chunk_bytes: int, listing: Path, symlinks: Symlinks
+    ) -> tuple[Tree, bytes | None]:
+        """Also returns the tree's fingerprint, if it has one."""
         if not is_bucket_url(path):
-            return survey(confine(path, self._roots), name, chunk_bytes, listing, self.hasher)
+            return survey(path, name, chunk_bytes, listing, self.hasher, Bounds(self._roots, self._real), symlinks)
         if self._buckets is None:
             raise Invalid("path", f"{path!r} is outside this site's roots (it has none in a bucket)")
-        return self._buckets.survey(path, name, chunk_bytes, listing, self.hasher)
+        for copy in list(self._copies.values()):
+            one, other = sorted((f"{path.rstrip('/')}/", f"{copy.location}/"), key=len)
+            if copy.has_replica and other.startswith(one):  # a repair or a removal would not spare it
+                raise Invalid("path", f"{path!r} overlaps the replica of {copy.dataset.folder}; submit that instead")
+        return self._buckets.survey(path, name, chunk_bytes, listing, self.hasher), None
 
-    def _discard(self, path: Path) -> None:
-        with self.scratch() as scrap:
-            move_folder(path, scrap)
-            sync_path(path.parent)
+    def _discard(self, folder: Path) -> None:
+        """Takes a dataset's folder away. The next sweep deletes it."""
+        move_folder(folder, self._folder / "removed" / f"{folder.name[:64]}.{uuid.uuid4().hex}")
+        sync_path(folder.parent)
 
     def _copy(self, manifest: Manifest) -> DiskCopy:
         return DiskCopy(self._premises, manifest)

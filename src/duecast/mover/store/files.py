@@ -5,20 +5,26 @@ import errno
 import os
 import shutil
 import stat
-from collections.abc import Iterable, Iterator
-from contextlib import contextmanager
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import contextmanager, suppress
 from pathlib import Path
+from typing import TypeVar
 
 from duecast.mover.core.space import Vacancy
 from duecast.mover.scheduler import give_way
 from duecast.mover.store.interface import Damaged
 
+_T = TypeVar("_T")
+
+MAX_RETRIES = 2
 FOLDER = os.O_RDONLY | os.O_DIRECTORY | os.O_NOFOLLOW
 FILE = os.O_RDONLY | os.O_NOFOLLOW | os.O_NONBLOCK  # opening a pipe that has taken a file's place must not hang
 _PASS_THROUGH = FOLDER | getattr(os, "O_PATH", 0)
 
-DAMAGE = frozenset({errno.ENOENT, errno.ENOTDIR, errno.EISDIR, errno.ELOOP, errno.EACCES, errno.EIO, errno.ENXIO})
-"""Errors that say something about the data. Others, such as having no descriptors left, do not."""
+GONE = frozenset({errno.ENOENT, errno.ENOTDIR, errno.EISDIR, errno.ELOOP, errno.ENXIO})
+"""Errors that say that a file is not there, or is no longer a file."""
+UNREADABLE = frozenset({errno.EACCES, errno.EIO})
+"""Errors that keep data from being served, but may pass. They are never a reason to delete it."""
 
 
 @contextmanager
@@ -44,6 +50,31 @@ def descend(names: Iterable[bytes]) -> Iterator[int]:
     finally:
         if folder is not None:
             os.close(folder)
+
+
+def patiently(attempt: Callable[[], _T]) -> _T:
+    """Tries again at once after an I/O error. Only for reading: a sync that is tried again succeeds, and lies."""
+    for _ in range(MAX_RETRIES):
+        try:
+            return attempt()
+        except OSError as error:
+            if error.errno != errno.EIO:
+                raise
+    return attempt()
+
+
+def look_up(path: Path | bytes, folder: int | None = None) -> os.stat_result | None:
+    """None only if it is not there. Unlike `os.path.lexists`, it takes no other error for that."""
+    try:
+        return os.stat(path, dir_fd=folder, follow_symlinks=False)
+    except (FileNotFoundError, NotADirectoryError):
+        return None
+
+
+def evict(file: int) -> None:
+    """Drops a file's clean pages. After a failed sync they hold bytes that the disk does not."""
+    with suppress(OSError):
+        os.posix_fadvise(file, 0, 0, os.POSIX_FADV_DONTNEED)
 
 
 def read_exactly(path: Path | bytes, offset: int, size_bytes: int, folder: int | None = None) -> bytes:
@@ -95,20 +126,23 @@ def replace_file(path: Path, data: bytes) -> None:
     sync_path(path.parent)
 
 
-def move_folder(source: Path, target: Path) -> None:
-    """A folder must be writable to change its parent."""
-    mode = source.lstat().st_mode
+def move_folder(
+    source: Path | bytes, target: Path | bytes, source_in: int | None = None, target_in: int | None = None
+) -> None:
+    """A folder must be writable to change its parent. Anything else is simply renamed."""
+    mode = os.stat(source, dir_fd=source_in, follow_symlinks=False).st_mode
     locked = stat.S_ISDIR(mode) and not mode & stat.S_IWUSR
     if locked:
-        source.chmod(mode | stat.S_IWUSR)
-    source.rename(target)
+        os.chmod(source, mode | stat.S_IWUSR, dir_fd=source_in)
+    os.rename(source, target, src_dir_fd=source_in, dst_dir_fd=target_in)
     if locked:
-        target.chmod(mode)
+        os.chmod(target, mode, dir_fd=target_in)
 
 
 def delete_tree(path: Path) -> None:
     """Also where it has read-only folders."""
-    if path.is_symlink() or not path.is_dir():
+    found = look_up(path)
+    if found is None or not stat.S_ISDIR(found.st_mode):
         path.unlink(missing_ok=True)
         return
     path.chmod(0o700)

@@ -1,14 +1,15 @@
 """Which chunks of a dataset are held. Its folder has the manifest, the parts, and two small files of bookkeeping:
 
-    origin   where its tree is; see `home`
-    held     two sets of chunks: those that are good in the parts, and those that are good in the tree
+    origin   where its trees are; see `home`
+    held     two sets of chunks, those that are good in the parts and those that are good in a tree, and then one byte
+             that is 1 if the tree is *flawed*: it is not as it was published, though no chunk need be lost
 
 A chunk enters `held` only after its bytes are durable, so after any crash `held` claims nothing that is not there.
-A tree is never written to. If it is damaged, the chunks that are fetched again lie in the parts until the next landing.
+Only a landing writes to a tree. The chunks that are fetched again for a damaged one lie in the parts until then.
 """
 
 import os
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import AbstractContextManager, contextmanager
 from functools import partial
 from pathlib import Path
@@ -20,11 +21,12 @@ from duecast.mover.core.space import NOTHING, Footprint
 from duecast.mover.core.stock import Stored
 from duecast.mover.manifest import Manifest
 from duecast.mover.scheduler import Lock
-from duecast.mover.store.checking import checked_blocks
+from duecast.mover.store.checking import checked_blocks, damaged_among
 from duecast.mover.store.files import opened, sync_path, write_all
 from duecast.mover.store.home import Home
 from duecast.mover.store.interface import BLOCK_BYTES, Damaged, Overtaken
 from duecast.mover.store.parts import Parts
+from duecast.mover.store.tree import Tree
 
 if TYPE_CHECKING:
     from duecast.mover.store.buckets.shelf import Buckets
@@ -41,6 +43,11 @@ class Premises(NamedTuple):
     scratch: Callable[[], AbstractContextManager[Path]]
     buckets: "Buckets | None"
     block_bytes: int
+    roots: Sequence[Path]
+    claim_name: Callable[["HeldChunks"], str]
+    """Returns a name for the copy's replica, under which a landing overwrites nothing of another dataset."""
+    tell: Callable[[str], None]
+    """Passes a sentence on to the operator."""
 
 
 class Held(NamedTuple):
@@ -52,13 +59,16 @@ class HeldChunks:
     """The short work on a copy. The long work is in `copy`."""
 
     def __init__(self, store: Premises, manifest: Manifest) -> None:
-        self.manifest, self.dataset, self._scratch = manifest, manifest.dataset(), store.scratch
+        self.manifest, self.dataset, self._store = manifest, manifest.dataset(), store
         self.folder = store.folder / "datasets" / self.dataset.id
-        self.replica = store.folder.resolve() / "replicas" / self.dataset.folder
+        self._scratch, replicas = store.scratch, store.folder.resolve() / "replicas"
         self._retired = False
         self._parts = Parts(self.folder, manifest)
-        self._home = Home(self.folder, self.replica, self._parts.listing, manifest, store.buckets)
+        self._home = Home(self.folder, replicas, self._parts.listing, manifest, store.roots, store.buckets)
         self._held = Held()  # replaced whole, so it is read unlocked
+        self._flawed = False
+        self._unreadable: Chunks = 0
+        self._fingerprint: bytes | None = None  # of the tree, when all of it was last known to be good
         self._set_bytes = -(-self.dataset.chunks // 8)
         self._lock = Lock()
         self._block_bytes = store.block_bytes
@@ -78,7 +88,20 @@ class HeldChunks:
     def stored(self) -> Stored:
         (in_parts, in_tree), tree = self._held, self._home.tree
         in_tree = 0 if tree and tree.is_away else in_tree
-        return Stored(self.dataset, in_parts | in_tree, in_tree == self.dataset.whole, tree is not None)
+        landed = in_tree == self.dataset.whole and not self._flawed
+        return Stored(self.dataset, in_parts | in_tree, landed, tree is not None)
+
+    @property
+    def unreadable(self) -> Chunks:
+        return self._unreadable and self._unreadable & ~self.stored.held
+
+    def note_unreadable(self, chunk: int) -> None:
+        with self._lock:
+            self._unreadable |= 1 << chunk
+
+    @property
+    def home(self) -> Home:
+        return self._home
 
     @property
     def has_replica(self) -> bool:
@@ -105,23 +128,27 @@ class HeldChunks:
     @property
     def location(self) -> str:
         tree = self._home.tree
-        return tree.location if tree else self._home.url or str(self.replica)
+        return tree.location if tree else self._home.url or str(self._home.directory)
 
     def read(self, chunk: int, block_bytes: int = BLOCK_BYTES) -> Iterator[bytes]:
         tree = self._home.tree
         block_bytes = max(block_bytes, tree.block_bytes if tree else BLOCK_BYTES)
-        return checked_blocks(chunk, self, partial(self._read_block, chunk), block_bytes)
+        spare = None if self._held.in_parts >> chunk & 1 else self._spare_for(chunk)
+        yield from checked_blocks(chunk, self, spare.read if spare else partial(self._read_block, chunk), block_bytes)
 
     def write(self, chunk: int, offset: int, data: bytes | memoryview) -> None:
         with self._lock:
             self.check_in_use()
             if self.stored.held >> chunk & 1:
                 raise Overtaken("the chunk is held already")
-            self._parts.write(chunk * self.dataset.chunk_bytes + offset, data)
+            self._unreadable &= ~(1 << chunk)
+            self._parts.write(chunk, offset, data)
 
     def place(self, chunks: Chunks) -> None:
         with self._lock:
             self._parts.sync()
+            if chunks & ~self._parts.unsynced.take(chunks) & ~self.stored.held:
+                raise Overtaken("a chunk was lost when a write or a sync failed")
 
     def confirm(self, chunks: Chunks) -> None:
         if chunks:
@@ -142,6 +169,7 @@ class HeldChunks:
         """Its folder may soon be another copy's, so work that is still under way must not note anything there."""
         with self._lock:
             self._retired = True
+            self._parts.close()
 
     def check_in_use(self) -> None:
         if self._retired:
@@ -166,6 +194,15 @@ class HeldChunks:
         size_bytes = self._half_built.size_bytes + sum(map(self._in_blocks, self.manifest.segments))
         self._replica_space, self._half_built = Space(size_bytes, self.dataset.files), NOTHING
 
+    def _spare_for(self, chunk: int) -> Tree | None:
+        """The spare to read a chunk from, if the tree has lost it. Where there are spares, this hashes the chunk."""
+        trees = self._home.trees
+        for tree in trees if len(trees) > 1 else ():
+            if not damaged_among(1 << chunk, self, tree.read, block_bytes=tree.block_bytes):
+                return None if tree is trees[0] else tree
+            self._fingerprint = b""  # which no tree has, so that the next request hashes it
+        return None
+
     def _read_block(self, chunk: int, offset: int, size_bytes: int) -> bytes:
         if self._held.in_parts >> chunk & 1:
             try:
@@ -187,7 +224,8 @@ class HeldChunks:
 
     def _save(self, in_parts: Chunks, in_tree: Chunks) -> None:
         self.check_in_use()
-        self._write_held(in_parts.to_bytes(self._set_bytes, "little") + in_tree.to_bytes(self._set_bytes, "little"))
+        sets = (chunks.to_bytes(self._set_bytes, "little") for chunks in (in_parts, in_tree))
+        self._write_held(b"".join(sets) + bytes([self._flawed]))
         self._held = Held(in_parts, in_tree)
 
     def _write_held(self, data: bytes) -> None:
@@ -202,4 +240,5 @@ class HeldChunks:
 
     def _read_held(self) -> tuple[Chunks, Chunks]:
         saved, half, whole = (self.folder / "held").read_bytes(), self._set_bytes, self.dataset.whole
-        return int.from_bytes(saved[:half], "little") & whole, int.from_bytes(saved[half:], "little") & whole
+        self._flawed = any(saved[2 * half :])
+        return int.from_bytes(saved[:half], "little") & whole, int.from_bytes(saved[half : 2 * half], "little") & whole

@@ -1,11 +1,18 @@
-"""Where a copy's tree is. Its `origin` file says so in one of four ways:
+"""Where a copy's trees are. Its `origin` file lists them, separated by zero bytes, each in one of these ways:
 
-(nothing)            the store's own replica, in a directory
-replica s3://...     the store's own replica, in a bucket
-/path or s3://...    a published original
+(nothing)             the store's own replica, in the directory NAME@ID
+replica <name>        the same in a directory of another name, because that one was taken
+replica s3://...      the store's own replica, in a bucket
+folder /path          a published folder
+/path or s3://...     a published file that lies in that folder, or a published prefix or object
+following <either>    the same, published with the links that leave it followed
+
+The first is *the* tree, which must be right for the copy to count as landed. Where there is a replica, it is that. The
+others are *spares*: further originals with the same files, from which a chunk is read when the first has lost it.
 """
 
 import os
+from collections.abc import Sequence
 from pathlib import Path
 from typing import TYPE_CHECKING
 
@@ -13,52 +20,90 @@ from duecast.config import is_bucket_url
 from duecast.model.errors import Conflict
 from duecast.mover.manifest import Manifest
 from duecast.mover.store.files import replace_file
-from duecast.mover.store.tree import FolderTree, Tree
+from duecast.mover.store.tree import FolderTree, Role, Tree
 
 if TYPE_CHECKING:
     from duecast.mover.store.buckets.shelf import Buckets
     from duecast.mover.store.buckets.tree import BucketReplica
 
-_REPLICA = "replica "
+MAX_TREES = 16
+_REPLICA, _FOLDER, _FOLLOWING = "replica ", "folder ", "following "
+
+
+def _is_replica(origin: str) -> bool:
+    return not origin or origin.startswith(_REPLICA)
+
+
+def _origin_of(original: Tree) -> str:
+    if not isinstance(original, FolderTree):
+        return original.location
+    return _FOLLOWING * bool(original.follows_within) + _FOLDER * (original.role == Role.FOLDER) + original.location
 
 
 class Home:
-    def __init__(self, folder: Path, directory: Path, listing: Path, manifest: Manifest, buckets: "Buckets | None"):
-        self.directory = directory
-        """Where the replica goes, unless that is a bucket."""
-        self.tree: Tree | None = None
-        self._folder, self._listing, self._manifest, self._buckets = folder, listing, manifest, buckets
-        self._origin = ""
+    def __init__(
+        self,
+        folder: Path,
+        replicas: Path,
+        listing: Path,
+        manifest: Manifest,
+        roots: Sequence[Path],
+        buckets: "Buckets | None",
+    ) -> None:
+        self._folder, self._replicas, self._listing, self._manifest = folder, replicas, listing, manifest
+        self._roots, self._buckets = roots, buckets
+        self.name = self._usual_name = manifest.dataset().folder
+        """What the replica is called, or will be."""
+        self._trees: dict[str, Tree] = {}  # by origin; replaced whole, so it is read unlocked
+
+    @property
+    def trees(self) -> list[Tree]:
+        return list(self._trees.values())
+
+    @property
+    def tree(self) -> Tree | None:
+        return next(iter(self._trees.values()), None)
+
+    @property
+    def originals(self) -> list[Tree]:
+        return [tree for origin, tree in self._trees.items() if not _is_replica(origin)]
 
     @property
     def has_replica(self) -> bool:
-        tree = self.tree
-        return tree is not None and (self._origin.startswith(_REPLICA) or tree.location == str(self.directory))
+        return _is_replica(next(iter(self._trees), "/"))
+
+    @property
+    def directory(self) -> Path:
+        """Where the replica goes, unless that is a bucket."""
+        return self._replicas / self.name
 
     @property
     def url(self) -> str | None:
         """Where in a bucket the replica goes. One that exists is repaired where it is, whatever the settings say."""
-        if self.has_replica:
-            return self._origin.removeprefix(_REPLICA) if self._origin.startswith(_REPLICA) else None
-        return self._buckets.url_for(self.directory.name) if self._buckets else None
+        if self.has_replica and (tree := self.tree):
+            return tree.location if tree.in_bucket else None
+        return self._buckets.url_for(self.name) if self._buckets else None
+
+    def has_written_to(self, name: str) -> bool:
+        """Whether it has a replica of this name, or has begun to upload one."""
+        if self.has_replica and (tree := self.tree):
+            return tree.location.endswith(f"/{name}")
+        return self._buckets is not None and self._buckets.has_claimed(name, self._folder)
 
     def load(self) -> None:
-        if (self._folder / "origin").exists():
-            self._open(os.fsdecode((self._folder / "origin").read_bytes()))
-
-    def follow(self) -> None:
-        """Takes in what another mover has noted."""
+        """Also takes in what another mover has noted."""
         try:
-            origin = os.fsdecode((self._folder / "origin").read_bytes())
+            origins = os.fsdecode((self._folder / "origin").read_bytes()).split("\0")
         except FileNotFoundError:
-            self.tree = None
-        else:
-            if self.tree is None or origin != self._origin:
-                self._open(origin)
+            origins = []
+        self._open(origins, self._trees)
+        if self.has_replica and (tree := self.tree):
+            self.name = tree.location.rpartition("/")[2]
 
-    def reopen(self) -> Tree:
+    def reopen(self) -> list[Tree]:
         """Reads the listing afresh."""
-        return self._open(self._origin)
+        self._open(list(self._trees), {})
+        return self.trees
 
     def claim_bucket(self, url: str) -> "BucketReplica":
         assert self._buckets
@@ -66,25 +111,51 @@ class Home:
         return self._buckets.replica(url, self._listing, self._manifest)
 
     def move_to_replica(self) -> None:
-        self.move_to(_REPLICA + self.url if self.url else "")
+        """The tree that it replaces is forgotten, since that was damaged. The spares stay."""
+        place = self.url or self.name
+        self._save(["" if place == self._usual_name else _REPLICA + place, *list(self._trees)[1:]])
 
-    def move_to(self, origin: str) -> None:
-        replace_file(self._folder / "origin", os.fsencode(origin))
-        self._open(origin)
+    def add(self, original: Tree) -> None:
+        """It goes first, or behind the replica. Trees that no longer exist are forgotten, and no other is."""
+        new, origins = _origin_of(original), list(self._trees)
+        replica = origins[: self.has_replica]
+        if replica and original.location == self._trees[replica[0]].location:
+            return
+        older = [
+            origin
+            for origin, tree in self._trees.items()
+            if origin not in (new, *replica) and (tree.in_bucket or tree.exists())
+        ]
+        if len(origins := [*replica, new, *older]) > MAX_TREES:
+            raise Conflict(f"the same files have been published from {MAX_TREES} places at this site already")
+        self._save(origins)
 
-    def forget(self) -> None:
-        (self._folder / "origin").unlink()
-        self.tree = None
+    def promote(self, spare: Tree) -> None:
+        """Makes a spare the tree, in place of an original."""
+        self._save(sorted(self._trees, key=lambda origin: self._trees[origin] is not spare))
 
-    def _open(self, origin: str) -> Tree:
-        place = origin.removeprefix(_REPLICA)
-        tree: Tree
-        if not is_bucket_url(place):
-            tree = FolderTree(Path(origin) if origin else self.directory, self._listing, self._manifest)
-        elif self._buckets:
-            opener = self._buckets.original if place == origin else self._buckets.replica
-            tree = opener(place, self._listing, self._manifest)
+    def forget_replica(self) -> None:
+        self._save(list(self._trees)[1:])
+
+    def _save(self, origins: list[str]) -> None:
+        if origins:
+            replace_file(self._folder / "origin", os.fsencode("\0".join(origins)))
         else:
-            raise Conflict(f"the store has a dataset at {place}, but the site has no `s3` table any more")
-        self.tree, self._origin = tree, origin
-        return tree
+            (self._folder / "origin").unlink()
+        self._open(origins, {})
+
+    def _open(self, origins: list[str], known: dict[str, Tree]) -> None:
+        self._trees = {origin: known.get(origin) or self._tree_at(origin) for origin in origins}
+
+    def _tree_at(self, origin: str) -> Tree:
+        described = origin.removeprefix(_FOLLOWING)
+        place = described.removeprefix(_REPLICA).removeprefix(_FOLDER)
+        if is_bucket_url(place):
+            if not self._buckets:
+                raise Conflict(f"the store has a dataset at {place}, but the site has no `s3` table any more")
+            opener = self._buckets.replica if _is_replica(origin) else self._buckets.original
+            return opener(place, self._listing, self._manifest)
+        if _is_replica(origin):
+            return FolderTree(self._replicas / (place or self._usual_name), self._listing, self._manifest, Role.REPLICA)
+        role, roots = Role.FILE if place == described else Role.FOLDER, () if described == origin else self._roots
+        return FolderTree(Path(place), self._listing, self._manifest, role, roots)

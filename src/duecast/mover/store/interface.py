@@ -5,6 +5,7 @@ from contextlib import AbstractContextManager
 from pathlib import Path
 from typing import Protocol
 
+from duecast.model.api import Symlinks
 from duecast.model.chunks import Chunks
 from duecast.mover.core.space import Footprint, Vacancy
 from duecast.mover.core.stock import Stored
@@ -16,6 +17,10 @@ BLOCK_BYTES = 1 << 20
 
 class Damaged(Exception):
     """What is stored is gone, or is not what the manifest says."""
+
+
+class Unreadable(Damaged):
+    """What is stored cannot be read just now. It may be intact all the same."""
 
 
 class Overtaken(OSError):
@@ -35,6 +40,10 @@ class Copy(Protocol):
     @property
     def footprint(self) -> Footprint:
         """Never blocks."""
+
+    @property
+    def unreadable(self) -> Chunks:
+        """The chunks that it no longer holds only because reading them failed. `verify` may find them good again."""
 
     @property
     def has_replica(self) -> bool:
@@ -82,14 +91,17 @@ class Store(Protocol):
     def recover(self) -> tuple[list[Copy], list[str]]:
         """What survived the last run, not yet verified, and a sentence for each thing that did not."""
 
+    def recover_more(self) -> tuple[list[Copy], list[str]]:
+        """What could not be read at the start and now can, and a sentence for each piece of news for the operator."""
+
     def create(self, manifest: Manifest) -> Copy:
         """Returns the copy that it has already, if any."""
 
-    def publish(self, path: str, name: str | None, chunk_bytes: int) -> Copy:
+    def publish(self, path: str, name: str | None, chunk_bytes: int, symlinks: Symlinks = "keep") -> Copy:
         """Hashes a tree where it lies. Raises Invalid or Conflict."""
 
     def remove(self, copy: Copy) -> None:
-        """Quick and atomic. The space comes back with `sweep`."""
+        """Quick and atomic. The space comes back with `sweep`, which also finishes a removal that failed."""
 
     def sweep(self) -> None: ...
 

@@ -4,6 +4,7 @@ Segments are hard-linked and not moved, so the parts stay whole and readable thr
 simply be thrown away after a crash.
 """
 
+import itertools
 import os
 from collections.abc import Callable, Generator, Iterator, Sequence
 from contextlib import closing
@@ -14,22 +15,22 @@ from duecast.mover.manifest import Manifest
 from duecast.mover.scheduler import give_way
 from duecast.mover.store.files import FOLDER, disk_bytes, opened, write_all
 from duecast.mover.store.interface import BLOCK_BYTES, Damaged
+from duecast.mover.store.parts import Parts
 from duecast.mover.store.syncing import sync_tree
 
 
-def build_tree(
-    top: Path, manifest: Manifest, parts: Sequence[Path], tally: Callable[[int], None] = lambda _: None
-) -> None:
+def build_tree(top: Path, manifest: Manifest, parts: Parts, tally: Callable[[int], None] = lambda _: None) -> None:
     """Durable when it returns. Raises Invalid for a listing that is not safe, having written only below `top`.
 
-    `tally` hears how many bytes of the disk each new entry takes. A segment is not new.
+    Raises Damaged if a part has changed since it was last looked at. `tally` hears how many bytes of the disk each new
+    entry takes. A segment is not new.
     """
-    segments, packs = parts[: len(manifest.segments)], parts[len(manifest.segments) : -1]
-    packs[-1].touch()
+    packs = parts.paths()[len(manifest.segments) : -1] if manifest.pack_bytes else []
     top.mkdir(0o700)
-    with parts[-1].open("rb") as listing, closing(_blocks_of(packs)) as pack, opened(top, FOLDER) as top_folder:
-        _Builder(read_listing(listing.read, manifest), iter(segments), pack, tally).fill(top_folder)
-    sync_tree(top, manifest.files)
+    with parts.listing.open("rb") as listing, closing(_blocks_of(packs)) as pack, opened(top, FOLDER) as top_folder:
+        _Builder(read_listing(listing.read, manifest), parts, pack, tally).fill(top_folder)
+        sync_tree(top, manifest.files, top_folder)
+    parts.require_unchanged()
 
 
 def _blocks_of(paths: Sequence[Path]) -> Generator[memoryview, None, None]:
@@ -44,11 +45,12 @@ class _Builder:
     def __init__(
         self,
         entries: Iterator[Entry],
-        segments: Iterator[Path],
+        parts: Parts,
         pack: Iterator[memoryview],
         tally: Callable[[int], None],
     ) -> None:
-        self._entries, self._segments, self._pack, self._tally = entries, segments, pack, tally
+        self._entries, self._parts, self._pack, self._tally = entries, parts, pack, tally
+        self._segments = itertools.count()
         self._next, self._block = next(entries, None), memoryview(b"")
 
     def _take(self) -> Entry:
@@ -74,12 +76,14 @@ class _Builder:
             os.utime(entry.name, ns=(entry.mtime_ns, entry.mtime_ns), dir_fd=folder, follow_symlinks=False)
             self._tally(disk_bytes(os.lstat(entry.name, dir_fd=folder)))
         elif entry.kind == Kind.SEGMENT:
-            segment = next(self._segments)
-            segment.chmod(0o600)
-            os.link(segment, entry.name, dst_dir_fd=folder)
-            with opened(segment, os.O_WRONLY) as file:
-                os.ftruncate(file, entry.size_bytes)
-                self._finish(file, entry)
+            with self._parts.changing(next(self._segments)) as segment:
+                segment.chmod(0o600)
+                os.link(segment, entry.name, dst_dir_fd=folder)
+                with opened(segment, os.O_WRONLY) as file:
+                    if os.fstat(file).st_size < entry.size_bytes:
+                        raise Damaged(f"{str(segment)!r} is too short")
+                    os.ftruncate(file, entry.size_bytes)
+                    self._finish(file, entry)
         else:
             with opened(entry.name, os.O_WRONLY | os.O_CREAT | os.O_EXCL, folder) as file:
                 self._unpack(file, entry.size_bytes)

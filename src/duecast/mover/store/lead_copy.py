@@ -6,6 +6,7 @@ from duecast.model.chunks import Chunks, members
 from duecast.mover.store.checking import damaged_among
 from duecast.mover.store.files import replace_file, sync_path
 from duecast.mover.store.held import Held
+from duecast.mover.store.interface import Damaged
 from duecast.mover.store.shared import SharedCopy
 
 FOLD_AT = 64
@@ -39,9 +40,9 @@ class LeadCopy(SharedCopy):
         self.look()
         if not (wanted := chunks & self.hinted & ~self.stored.held):
             return 0
+        with self._lock:
+            self._parts.sync_files_of(wanted)  # first, so that what is hashed comes from the disk
         good = wanted & ~damaged_among(wanted, self, self._parts.read)
-        for part in {part for chunk in members(good) for part, _, _ in self._ranges(chunk)}:
-            sync_path(self._parts.path(part))
         self._mark([hint for hint, chunk in self._read_marks()[1].items() if good >> chunk & 1])
         return good
 
@@ -60,8 +61,18 @@ class LeadCopy(SharedCopy):
 
     def _gather(self) -> Chunks:
         """Checks before it copies, as well as after."""
-        wanted, tree = self._held.in_tree & ~self._held.in_parts, self._home.tree
-        return (tree and damaged_among(wanted, self, tree.read, block_bytes=tree.block_bytes)) or super()._gather()
+        damaged = 0
+        for chunk in members(self._held.in_tree & ~self._held.in_parts):
+            try:
+                sum(map(len, self.read(chunk)))
+            except Damaged:
+                damaged |= 1 << chunk
+        return damaged or super()._gather()
+
+    def _suspects(self) -> Chunks:
+        """Other movers write to the parts, so a change says nothing. Holes and a sample have to do."""
+        super()._suspects()
+        return 0
 
     def _delete_parts(self) -> None:
         if any(path.exists() for path in self._parts.paths()[:-1]):

@@ -24,7 +24,7 @@ from duecast.mover.listing import Kind
 from duecast.mover.manifest import Manifest, slices
 from duecast.mover.store.copy import DiskCopy
 from duecast.mover.store.disk import ARRIVED
-from duecast.mover.store.files import FOLDER, opened, sync_path
+from duecast.mover.store.files import FOLDER, evict, opened, sync_path
 from duecast.mover.store.held import Held, Premises
 from duecast.mover.store.interface import Damaged, Overtaken
 from duecast.mover.store.spool import Spool, Spooled
@@ -98,6 +98,8 @@ class SharedCopy(DiskCopy):
         except OSError:
             with self._placing:
                 self._placed = 0
+            for file in files:
+                evict(file)
             raise
         finally:
             for file in files:
@@ -167,7 +169,7 @@ class FollowerCopy(SharedCopy):
             with suppress(FileNotFoundError):
                 marks, _ = self._read_marks()
             in_parts, in_tree = self._read_held()
-            self._home.follow()
+            self._home.load()
             in_tree = in_tree if self._home.tree else 0
             self._held = Held(in_parts | marks & ~in_tree, in_tree)
 

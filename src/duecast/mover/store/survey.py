@@ -5,21 +5,29 @@ import os
 import re
 import stat
 from collections.abc import Iterable, Iterator, Sequence
+from contextlib import suppress
 from pathlib import Path
 from threading import Event
+from typing import NamedTuple
 
 import msgspec
 from blake3 import blake3
 
+from duecast.model.api import Symlinks
 from duecast.model.dataset import chunk_bytes_for
 from duecast.model.errors import Conflict, Invalid
 from duecast.mover.listing import MAX_DEPTH, Entry, Kind, kept_mode
 from duecast.mover.manifest import HASH_BYTES, MAX_SEGMENTS, Manifest
 from duecast.mover.scheduler import give_way
 from duecast.mover.store.files import FILE, FOLDER, descend, opened, sync_filesystem
+from duecast.mover.store.index import Names
 from duecast.mover.store.interface import Damaged
-from duecast.mover.store.tree import FolderTree, Tree, is_as_listed, names_of
+from duecast.mover.store.links import confine, leaves
+from duecast.mover.store.replicas import DISPLACED
+from duecast.mover.store.tree import FolderTree, Role, Tree, names_of, path_of
 
+MAX_FOLLOWED_FOLDERS = 1 << 16
+"""Links to folders that themselves have such links can multiply a small tree without end."""
 FEW_FILES = 64
 """Up to this many are synced one by one. For more, one sync of the whole file system is far quicker."""
 SEGMENT_BYTES = 1 << 18
@@ -50,49 +58,50 @@ class Hasher:
         return hasher.digest()
 
 
-def confine(path: str, roots: Sequence[Path]) -> Path:
-    """The real path. Links are followed here and never again, so one that is swapped in later leads nowhere."""
-    try:
-        real = Path(os.path.realpath(path))
-    except ValueError:
-        raise Invalid("path", "is not a possible name for a file") from None
-    if not Path(path).is_absolute():
-        raise Invalid("path", f"{path!r} must be absolute")
-    if not any(real.is_relative_to(os.path.realpath(root)) for root in roots):
-        raise Invalid("path", f"{path!r} is outside this site's roots ({', '.join(map(str, roots)) or 'it has none'})")
-    return real
+class Bounds(NamedTuple):
+    """What may be published at a site."""
+
+    roots: Sequence[Path]
+    store: Path
+
+    def admit(self, path: str) -> Path:
+        """Returns the real path. In the store, only a replica or what has been displaced stays long enough."""
+        real = confine(path, self.roots)
+        if self.store.is_relative_to(real):
+            raise Invalid("path", f"{path!r} contains the site's store, which changes all the time")
+        if real.is_relative_to(self.store) and not {self.store / "replicas", self.store / DISPLACED} & {*real.parents}:
+            raise Invalid("path", f"{path!r} is part of the site's store")
+        return real
 
 
-def survey(path: Path, name: str | None, preferred_chunk_bytes: int, listing: Path, hasher: Hasher) -> FolderTree:
-    """Writes the listing. A single file is published as a folder that holds just that file."""
+def survey(
+    path: str, name: str | None, chunk_bytes: int, listing: Path, hasher: Hasher, bounds: Bounds, symlinks: Symlinks
+) -> tuple[FolderTree, bytes]:
+    """Writes the listing, and returns the tree with its fingerprint. A file is published as a folder with just it."""
+    real = bounds.admit(path)
     try:
-        top, draft = _list(path, name or name_after(path), preferred_chunk_bytes, listing)
-        tree = FolderTree(top, listing, draft)
+        walk = _Walk(bounds, symlinks)
+        top, role, entries = walk.begin(Path(path), real)
+        own_name = Path(path).name if walk.has_followed else real.name
+        draft = write_listing(entries, name or name_after(Path(own_name)), chunk_bytes, listing)
+        follows_within = bounds.roots if walk.has_followed else ()
+        tree = FolderTree(top, listing, draft, role, follows_within)
+        fingerprint = tree.fingerprint()
         manifest = hasher.hashed(tree)
-        _settle(tree)
+        _sync(tree)
+        if not tree.has_its_shape() or fingerprint is None or tree.fingerprint() != fingerprint:
+            raise Damaged
     except Damaged:
-        raise Conflict(f"{str(path)!r} changed while it was being published") from None
+        raise Conflict(f"{str(real)!r} changed while it was being published") from None
     except OSError as error:
         if error.errno in (errno.ENOSPC, errno.EDQUOT):  # the store's fault, not the path's
             raise
-        raise Invalid("path", f"cannot read {os.fsdecode(error.filename or path)!r}: {error.strerror}") from None
-    return FolderTree(top, listing, manifest)
+        raise Invalid("path", f"cannot read {os.fsdecode(error.filename or real)!r}: {error.strerror}") from None
+    return FolderTree(top, listing, manifest, role, follows_within), fingerprint
 
 
 def name_after(path: Path) -> str:
     return re.sub(r"[^A-Za-z0-9_.-]+", "-", path.name).lstrip("_.-")[:63] or "dataset"
-
-
-def _list(path: Path, name: str, preferred_chunk_bytes: int, listing: Path) -> tuple[Path, Manifest]:
-    with descend(names_of(path.parent)) as parent:
-        own_name = os.fsencode(path.name) or b"."
-        own = _entry(parent, own_name, 0)
-        if own.kind == Kind.FOLDER:
-            top, entries = path, _walk(parent, own)
-        else:
-            folder = Entry(Kind.FOLDER, 0, 0o755, own.mtime_ns, 0, b"")
-            top, entries = path.parent, iter([folder, own._replace(depth=1)])
-        return top, write_listing(entries, name, preferred_chunk_bytes, listing)
 
 
 def write_listing(entries: Iterable[Entry], name: str, preferred_chunk_bytes: int, listing: Path) -> Manifest:
@@ -115,14 +124,70 @@ def write_listing(entries: Iterable[Entry], name: str, preferred_chunk_bytes: in
     return Manifest(1, name, chunk_bytes, files, tuple(segments), pack_bytes, listing_bytes, no_hashes)
 
 
-def _walk(parent: int, entry: Entry) -> Iterator[Entry]:
-    if entry.depth > MAX_DEPTH:
-        raise Invalid("path", f"has folders more than {MAX_DEPTH} deep")
-    yield entry if entry.depth else entry._replace(name=b"")
-    if entry.kind == Kind.FOLDER:
-        with opened(entry.name, FOLDER, parent) as folder:
+class _Walk:
+    """Lists a tree. A link that leaves it is refused, kept, or listed as what it leads to."""
+
+    def __init__(self, bounds: Bounds, symlinks: Symlinks) -> None:
+        self._bounds, self._symlinks = bounds, symlinks
+        self.has_followed = False
+        self._followed_folders = 0
+        self._open_folders: list[Names] = []  # by their real paths, to notice a loop
+
+    def begin(self, given: Path, real: Path) -> tuple[Path, Role, Iterator[Entry]]:
+        """Returns the top folder, what it is, and the entries. A file that is given by a link keeps the link's name."""
+        with descend(names_of(real.parent)) as parent:
+            own = _entry(parent, os.fsencode(real.name) or b".", 0)
+        if own.kind == Kind.FOLDER:
+            return real, Role.FOLDER, self._below(own._replace(name=b""), names_of(real), (), Path())
+        top = real.parent
+        if given.is_symlink() and not real.is_relative_to(self._bounds.store):
+            with suppress(Invalid):
+                top, self.has_followed = confine(str(given.parent), self._bounds.roots), True
+                own = own._replace(name=os.fsencode(given.name))
+        return top, Role.FILE, iter([Entry(Kind.FOLDER, 0, 0o755, own.mtime_ns, 0, b""), own._replace(depth=1)])
+
+    def _below(self, own: Entry, top: Names, inside: Names, shown: Path) -> Iterator[Entry]:
+        """A folder and all in it. `top` is the tree's, or that of the followed folder that it is `inside`."""
+        if top + inside in self._open_folders:
+            raise Invalid("path", f"following links to {str(shown)!r} leads round in a loop")
+        yield own
+        self._open_folders.append(top + inside)
+        with descend(top + inside) as place, opened(b".", FOLDER, place) as folder:
             for name in sorted(map(os.fsencode, os.listdir(folder))):  # noqa: PTH208 (it takes a descriptor)
-                yield from _walk(folder, _entry(folder, name, entry.depth + 1))
+                if own.depth >= MAX_DEPTH:
+                    raise Invalid("path", f"has folders more than {MAX_DEPTH} deep")
+                entry = _entry(folder, name, own.depth + 1)
+                if entry.kind == Kind.FOLDER:
+                    yield from self._below(entry, top, (*inside, name), shown / os.fsdecode(name))
+                elif entry.kind == Kind.LINK and self._symlinks != "keep" and leaves(top, inside, entry.target):
+                    yield from self._follow(entry, path_of((*top, *inside, name)), shown / os.fsdecode(name))
+                else:
+                    yield entry
+        self._open_folders.pop()
+
+    def _follow(self, link: Entry, path: Path, shown: Path) -> Iterator[Entry]:
+        described = f"the link {str(shown)!r} -> {os.fsdecode(link.target)!r}"
+        if self._symlinks == "refuse":
+            raise Invalid(
+                "path",
+                f"{described} leaves the tree, so a copy would lack what it points to; "
+                "publish with `--symlinks follow` to copy that, or with `--symlinks keep` to copy the link as it is",
+            )
+        try:
+            real = self._bounds.admit(str(path))
+        except Invalid:
+            raise Invalid("path", f"{described} leads outside this site's roots, or to its store") from None
+        if real.is_relative_to(self._bounds.store):  # a removal would not know that this dataset needs the file
+            raise Invalid("path", f"{described} leads into the site's store")
+        if not path.exists():
+            raise Invalid("path", f"{described} leads nowhere")
+        with descend(names_of(real.parent)) as parent:
+            entry = _entry(parent, os.fsencode(real.name), link.depth)._replace(name=link.name)
+        self.has_followed = True
+        self._followed_folders += entry.kind == Kind.FOLDER
+        if self._followed_folders > MAX_FOLLOWED_FOLDERS:
+            raise Invalid("path", f"has more than {MAX_FOLLOWED_FOLDERS} links to folders outside it")
+        yield from self._below(entry, names_of(real), (), shown) if entry.kind == Kind.FOLDER else [entry]
 
 
 def _entry(folder: int, name: bytes, depth: int) -> Entry:
@@ -146,13 +211,11 @@ def _sync_if_writable(descriptor: int) -> None:
             raise
 
 
-def _settle(tree: FolderTree) -> None:
-    """Checks that nothing changed under the hashing, and syncs the files: they may be the only copy there is."""
+def _sync(tree: FolderTree) -> None:
+    """Syncs the files, since they may be the only copy there is."""
     few = tree.manifest.files <= FEW_FILES
-    for folder, entry, found in tree.entries_on_disk():
-        if not is_as_listed(folder, entry, found):
-            raise Damaged
-        if few and entry.kind != Kind.LINK:
+    for folder, entry, _ in tree.entries_on_disk() if few else ():
+        if entry.kind != Kind.LINK:
             with opened(entry.name, FILE, folder) as file:
                 _sync_if_writable(file)
     with descend(tree.top_names) as folder, opened(b".", FOLDER, folder) as top:

@@ -8,6 +8,7 @@ import math
 import os
 import re
 import stat
+import weakref
 from collections.abc import Callable, Iterator
 from concurrent.futures import FIRST_COMPLETED, ThreadPoolExecutor, wait
 from contextlib import ExitStack
@@ -25,8 +26,16 @@ HEAD_START_S, FILE_S = 0.1, 0.0002
 """On an idle disk either way needs less than the first, plus the second for each file."""
 
 
-def sync_tree(top: Path, files: int) -> None:
-    ways: list[Callable[[Path, Event], bool]] = [_sync_each, _sync_all]
+def sync_tree(top: Path, files: int, opened_before: int | None = None) -> None:
+    """Give a descriptor that is older than the writes: a newer one may not hear of a failure that another sync saw."""
+    witness = os.open(top, FOLDER) if opened_before is None else os.dup(opened_before)
+
+    def sync_all(_: Path, __: Event) -> bool:
+        sync_filesystem(witness)
+        return True
+
+    ways: list[Callable[[Path, Event], bool]] = [_sync_each, sync_all]
+    weakref.finalize(sync_all, os.close, witness)  # the sync may outlast this call
     if files > BATCH and unwritten_bytes() < files * FILE_BYTES:
         ways.reverse()
     pool, ended = ThreadPoolExecutor(2, "sync"), Event()
@@ -48,12 +57,6 @@ def unwritten_bytes() -> float:
     except OSError:
         return math.inf
     return 1024 * sum(map(int, found))
-
-
-def _sync_all(top: Path, _: Event) -> bool:
-    with opened(top.parent, FOLDER) as folder:
-        sync_filesystem(folder)
-    return True
 
 
 def _sync_each(top: Path, ended: Event) -> bool:

@@ -4,23 +4,30 @@ import itertools
 import os
 import stat
 from abc import ABC, abstractmethod
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
+from contextlib import suppress
+from enum import Enum, auto
 from pathlib import Path
 
 from blake3 import blake3
 
 from duecast.model.errors import Invalid
 from duecast.model.resources import Space
-from duecast.mover.listing import Entry, Kind, read_listing
+from duecast.mover.listing import Entry, Kind, read_entry, read_listing
 from duecast.mover.manifest import Manifest
 from duecast.mover.scheduler import Lock
-from duecast.mover.store.files import descend, disk_bytes, read_exactly
+from duecast.mover.store.files import FOLDER, descend, disk_bytes, look_up, opened, read_exactly
 from duecast.mover.store.index import Index, Names, with_folders
-from duecast.mover.store.interface import BLOCK_BYTES
+from duecast.mover.store.interface import BLOCK_BYTES, Damaged
+from duecast.mover.store.links import confine
 
 
 def names_of(path: Path) -> Names:
     return tuple(os.fsencode(part) for part in path.parts)
+
+
+def path_of(names: Names) -> Path:
+    return Path(*map(os.fsdecode, names))
 
 
 def walk_listing(listing: Path, manifest: Manifest, top: Names) -> Iterator[tuple[Names, Entry]]:
@@ -74,31 +81,71 @@ class Tree(ABC):
 
     @abstractmethod
     def has_its_shape(self) -> bool:
-        """Whether all that no chunk's hash covers is in place: folders, links, and where each file ends."""
+        """Whether all that no chunk's hash covers is in place: folders, links, modes, and where each file ends."""
 
     @abstractmethod
     def _read_files(self, offset: int, size_bytes: int) -> Iterator[bytes]: ...
 
 
-class FolderTree(Tree):
-    """`top` has no symbolic links in it. None is ever followed, there or below."""
+class Role(Enum):
+    """What the top folder of a tree is."""
 
-    def __init__(self, top: Path, listing: Path, manifest: Manifest) -> None:
+    REPLICA = auto()
+    """The store made it. Files that users add to it are theirs, and do not count."""
+    FOLDER = auto()
+    """It was published. With a file added, it is no longer the dataset."""
+    FILE = auto()
+    """It merely contains the file that was published."""
+
+
+class FolderTree(Tree):
+    """`top` has no symbolic links in it. None is followed, there or below, except to a place in `follows_within`."""
+
+    def __init__(
+        self, top: Path, listing: Path, manifest: Manifest, role: Role = Role.FILE, follows_within: Sequence[Path] = ()
+    ) -> None:
         super().__init__(str(top), names_of(top), listing, manifest)
+        self.role, self.follows_within = role, follows_within
 
     def exists(self) -> bool:
-        return os.path.lexists(self.location)
+        return look_up(path_of(self.path())) is not None
+
+    def path(self) -> Names:
+        """What the tree consists of: its top folder, or the one file that was published."""
+        if self.role == Role.FILE and self.manifest.files == 2:
+            with suppress(FileNotFoundError, Invalid):
+                [(folder, entry)] = walk_listing(self.listing, self.manifest, self.top_names)
+                return (*folder, entry.name)
+        return self.top_names
+
+    def _real(self, names: Names) -> Names:
+        if not self.follows_within:
+            return names
+        try:
+            return names_of(confine(str(path_of(names)), self.follows_within))
+        except Invalid as error:
+            raise Damaged(error.problem) from None
 
     def _read_files(self, offset: int, size_bytes: int) -> Iterator[bytes]:
-        for folder_names, group in itertools.groupby(self.index().find(offset, size_bytes), key=lambda found: found[0]):
-            with descend(self.top_names + folder_names) as folder:
-                for _, name, file_offset, file_bytes in group:
-                    yield read_exactly(name, file_offset, file_bytes, folder)
+        found = self.index().find(offset, size_bytes)
+        ranges = ((self._real((*self.top_names, *folder, name)), start, size) for folder, name, start, size in found)
+        for folder_names, group in itertools.groupby(ranges, key=lambda each: each[0][:-1]):
+            with descend(folder_names) as folder:
+                for names, file_offset, file_bytes in group:
+                    yield read_exactly(names[-1], file_offset, file_bytes, folder)
+
+    def _entries(self) -> Iterator[tuple[Names, Entry]]:
+        """Each entry with its folder. Behind a link that is followed, that is the real folder and the real name."""
+        for folder, entry in walk_listing(self.listing, self.manifest, self.top_names):
+            if entry.kind == Kind.LINK or not self.follows_within:
+                yield self._real(folder), entry
+            else:
+                real = self._real((*folder, entry.name))
+                yield real[:-1], entry._replace(name=real[-1])
 
     def entries_on_disk(self) -> Iterator[tuple[int, Entry, os.stat_result]]:
         """Each entry, with its open folder and its present state."""
-        entries = walk_listing(self.listing, self.manifest, self.top_names)
-        for folder_names, group in itertools.groupby(entries, key=lambda found: found[0]):
+        for folder_names, group in itertools.groupby(self._entries(), key=lambda found: found[0]):
             with descend(folder_names) as folder:
                 for _, entry in group:
                     yield folder, entry, os.stat(entry.name, dir_fd=folder, follow_symlinks=False)
@@ -107,11 +154,15 @@ class FolderTree(Tree):
         """A write can hide from the mtime but not from the ctime. The mtime shows one made before the first look."""
         hasher = blake3()
         try:
+            if not self._top_has_its_mode():
+                return None
+            if self.role == Role.FOLDER:
+                hasher.update(b"%d," % os.lstat(self.location).st_ctime_ns)
             for folder, entry, found in self.entries_on_disk():
                 if not is_as_listed(folder, entry, found):
                     return None
                 hasher.update(b"%d %d," % (found.st_ino, found.st_ctime_ns))
-        except (OSError, Invalid):
+        except (OSError, Invalid, Damaged):
             return None
         return hasher.digest()
 
@@ -124,10 +175,26 @@ class FolderTree(Tree):
 
     def has_its_shape(self) -> bool:
         try:
-            with descend(self.top_names):
-                return all(same_shape(*found) for found in self.entries_on_disk())
-        except (FileNotFoundError, NotADirectoryError, PermissionError, Invalid):
+            if not self._top_has_its_mode():
+                return False
+            names = _count_names(os.fsencode(self.location), None) if self.role == Role.FOLDER else 0
+            for folder, entry, found in self.entries_on_disk():
+                if not (same_shape(folder, entry, found) and same_mode(entry, found)):
+                    return False
+                if self.role == Role.FOLDER and entry.kind == Kind.FOLDER:
+                    names += _count_names(entry.name, folder)
+        except (FileNotFoundError, NotADirectoryError, PermissionError, Invalid, Damaged):
             return False
+        return names < self.manifest.files
+
+    def _top_has_its_mode(self) -> bool:
+        with descend(self.top_names) as top, self.listing.open("rb") as listing:
+            return self.role == Role.FILE or same_mode(read_entry(listing.read), os.fstat(top))
+
+
+def _count_names(name: bytes, parent: int | None) -> int:
+    with opened(name, FOLDER, parent) as folder:
+        return len(os.listdir(folder))  # noqa: PTH208 (it takes a descriptor)
 
 
 def same_shape(folder: int, entry: Entry, found: os.stat_result) -> bool:
@@ -138,5 +205,16 @@ def same_shape(folder: int, entry: Entry, found: os.stat_result) -> bool:
     return stat.S_ISREG(found.st_mode) and found.st_size == entry.size_bytes
 
 
+def same_mode(entry: Entry, found: os.stat_result) -> bool:
+    """Only the permissions are compared, since a file system may set or clear the other bits by itself."""
+    return entry.kind == Kind.LINK or not (found.st_mode ^ entry.mode) & 0o777
+
+
+def same_time(found: os.stat_result, mtime_ns: int) -> bool:
+    """Allows for file systems that keep times less finely than the source's did."""
+    return any(found.st_mtime_ns == mtime_ns - mtime_ns % unit_ns for unit_ns in (1, 100, 10**3, 10**6, 10**9))
+
+
 def is_as_listed(folder: int, entry: Entry, found: os.stat_result) -> bool:
-    return same_shape(folder, entry, found) and (not stat.S_ISREG(found.st_mode) or found.st_mtime_ns == entry.mtime_ns)
+    in_time = not stat.S_ISREG(found.st_mode) or same_time(found, entry.mtime_ns)
+    return same_shape(folder, entry, found) and same_mode(entry, found) and in_time

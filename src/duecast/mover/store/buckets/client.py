@@ -42,7 +42,7 @@ class Object(NamedTuple):
     tag: str | None
 
 
-Each: TypeAlias = Callable[[Callable[[Object], None], list[Object]], Iterator[None]]
+Each: TypeAlias = Callable[[Callable[[str], None], list[str]], Iterator[None]]
 
 
 def read_credentials(path: Path) -> Credentials:
@@ -133,18 +133,18 @@ class Bucket:
             self.write(key, data)
 
     def delete(self, key: str) -> None:
-        if found := self.find(key):
-            self._delete(found)
+        if self.find(key):
+            self._delete(key)
 
-    def delete_page(self, page: list[Object], each: Each) -> None:
-        """A request for many objects cannot be made to expire."""
+    def delete_keys(self, keys: list[str], each: Each) -> None:
+        """Some may be gone already. A request for many objects cannot be made to expire."""
         if self._fence:
-            list(each(self._delete, page))
+            list(each(self._delete, keys))
         else:
-            self._call(page[0].key, lambda: self._slow.delete([found.key for found in page]))
+            self._call(keys[0], lambda: self._slow.delete(keys))
 
-    def _delete(self, found: Object) -> None:
-        fence, key = self._fence, found.key
+    def _delete(self, key: str) -> None:
+        fence = self._fence
         self._call(key, lambda: fence.delete(self._slow, key) if fence else self._slow.delete(key))
 
     def _change(self, key: str, request: Callable[[], object]) -> None:

@@ -2,13 +2,16 @@
 
 A bucket has no rename, so a removal cannot be quick there. Instead, a note with the replica's address is made in the
 dataset's folder before the first object is written. A removal renames it into `removals`, where it stays until the
-last object is gone. So nothing is ever deleted that this mover did not write, and no crash leaves objects behind.
+last object is gone, with links to the manifest and the listing beside it. Only the keys in that listing are deleted. So
+nothing is ever deleted that this mover did not write, and no crash leaves objects behind.
 """
 
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from pathlib import Path
 
+import msgspec
 from blake3 import blake3
 
 from duecast.config import Cluster, is_bucket_url, split_bucket_url
@@ -18,11 +21,12 @@ from duecast.mover.scheduler import Lock
 from duecast.mover.store.buckets.client import Bucket, read_credentials
 from duecast.mover.store.buckets.fence import Fence
 from duecast.mover.store.buckets.survey import survey
-from duecast.mover.store.buckets.tree import REQUESTS_AT_ONCE, BucketReplica, BucketTree, Place, delete_replica
-from duecast.mover.store.files import replace_file, sync_path
+from duecast.mover.store.buckets.tree import REQUESTS_AT_ONCE, BucketReplica, BucketTree, Place, withdraw
+from duecast.mover.store.files import look_up, replace_file, sync_path
 from duecast.mover.store.survey import Hasher
 
 _NOTE = "uploaded-"
+_KEPT = "manifest", "listing"
 
 
 def _note_for(url: str) -> str:
@@ -68,17 +72,27 @@ class Buckets:
         self._finish(self._removals / _note_for(url))
         replace_file(folder / _note_for(url), url.encode())
 
+    def has_claimed(self, name: str, folder: Path) -> bool:
+        """Whether the dataset that has this folder has written, or begun to write, a replica of that name."""
+        url = self.url_for(name)
+        return url is not None and look_up(folder / _note_for(url)) is not None
+
     def release(self, folder: Path) -> None:
         """The next sweep deletes what was written for the dataset that has this folder, if anything."""
         for note in list(folder.glob(f"{_NOTE}*")):
             self._removals.mkdir(exist_ok=True)
+            for name in _KEPT:
+                (link := self._removals / f"{note.name}.{name}").unlink(missing_ok=True)
+                with suppress(FileNotFoundError):
+                    link.hardlink_to(folder / name)
             note.replace(self._removals / note.name)
             for changed in self._removals.parent, self._removals, folder:
                 sync_path(changed)
 
     def sweep(self) -> None:
         for note in list(self._removals.glob("*")):
-            self._finish(note)
+            if not note.suffix:
+                self._finish(note)
 
     def try_again(self) -> list[str]:
         """Returns a sentence for each bucket that still fails."""
@@ -99,10 +113,20 @@ class Buckets:
                 return
             url = note.read_text(errors="replace")
             # A note that does not match its name is damaged, and might name anything.
-            if note.name == _note_for(url) and not delete_replica(self._place(url), self._closed.is_set):
+            if note.name == _note_for(url) and not self._delete(self._place(url), note):
                 raise InterruptedError(0, "the mover is stopping")
             note.unlink()
+            for name in _KEPT:
+                note.with_suffix(f".{name}").unlink(missing_ok=True)
             sync_path(self._removals)
+
+    def _delete(self, place: Place, note: Path) -> bool:
+        """Returns False if it stopped short. With no listing, no file is known to be the mover's, and they all stay."""
+        withdraw(place)
+        with suppress(FileNotFoundError, Invalid, msgspec.DecodeError):
+            manifest = msgspec.msgpack.decode(note.with_suffix(".manifest").read_bytes(), type=Manifest)
+            return BucketReplica(place, note.with_suffix(".listing"), manifest).delete_files(self._closed.is_set)
+        return True
 
     def _place(self, url: str) -> Place:
         name, prefix = split_bucket_url(url, "path")

@@ -32,6 +32,7 @@ _B = TypeVar("_B")
 MAX_KEY_BYTES = 1024
 RANGE_BYTES = 2 << 20
 BATCH = 64
+PAGE_KEYS = 1000
 REQUESTS_AT_ONCE = 16
 # Control characters, bytes that are not UTF-8, and the backslash, which some servers turn into a slash.
 _NOT_FOR_KEYS = re.compile("[\x00-\x1f\x7f\\\\\ud800-\udfff\ufffe\uffff]")
@@ -148,6 +149,15 @@ class BucketReplica(BucketTree):
         resume = False  # nothing reads the listing back, so it is never taken on trust
         send(_File(f"{self._place.prefix}.listing", self._listing_offset, self.manifest.listing_bytes))
 
+    def delete_files(self, enough: Callable[[], bool]) -> bool:
+        """Leaves objects that others have put under its prefix. Returns False if it stopped short."""
+        keys = (file.key for file in self._files())
+        while page := list(itertools.islice(keys, PAGE_KEYS)):
+            if enough():
+                return False
+            self._bucket.delete_keys(page, self._place.each)
+        return True
+
     def mark_complete(self) -> None:
         self._bucket.write_marker(_marker(self._place), msgspec.json.encode(self.manifest.dataset()))
 
@@ -158,15 +168,10 @@ class BucketReplica(BucketTree):
         return key
 
 
-def delete_replica(place: Place, enough: Callable[[], bool]) -> bool:
-    """Returns False if it stopped short."""
+def withdraw(place: Place) -> None:
+    """The first step of a removal."""
     place.bucket.delete(_marker(place))
     place.bucket.delete(f"{place.prefix}.listing")
-    for page in _pages_of(place):
-        if enough():
-            return False
-        place.bucket.delete_page(page, place.each)
-    return True
 
 
 def _pages_of(place: Place) -> Iterator[list[Object]]:
