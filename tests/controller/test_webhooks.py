@@ -71,8 +71,9 @@ async def test_webhooks_and_the_stream_miss_no_event_across_a_failover(labs: Lab
 
     assert [event["subject"] for event in receiver.taken] == [first.id, second.id, third.id]
     assert {(event["specversion"], event["type"]) for event in receiver.taken} == {("1.0", "duecast.accepted")}
-    after = int(receiver.taken[0]["id"])
-    assert [int(event["id"]) for event in streamed] == list(range(after + 1, after + 1 + len(streamed)))
+    after = receiver.taken[0]["data"]["number"]
+    assert len({event["id"] for event in streamed}) == len(streamed)
+    assert [event["data"]["number"] for event in streamed] == list(range(after + 1, after + 1 + len(streamed)))
     assert receiver.taken[1] in streamed
     assert "duecast.leader" in {event["type"] for event in streamed}
     assert not bugs(lab)

@@ -74,7 +74,7 @@ async def test_everything_arrives_in_order_when_the_reader_is_slow(rig: Rig) -> 
 
 
 async def test_callers_who_say_nothing_or_nonsense_keep_nobody_out(rig: Rig, monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr(sockets, "MAX_HANDSHAKES", 8)
+    monkeypatch.setattr(sockets, "MAX_CONNECTIONS", 8)
     async with echoing(rig) as call:
         with contextlib.ExitStack() as stack:
             for number in range(30):

@@ -20,12 +20,13 @@ from duecast.controller.webhooks import read_secret
 from duecast.ledger import Ledger
 from duecast.ledger.lease import LEASE_S
 from duecast.model.errors import DuecastError, Invalid, ungrouped
+from duecast.net import http
 from duecast.net.sockets import serve
 
 log = logging.getLogger(__name__)
 
-USERS = 4096
-"""That may be in a TLS handshake at once."""
+USER_CONNECTIONS = 8192
+"""How many connections there is room for, beside those of the movers."""
 IDLE_S = 75.0
 
 
@@ -45,12 +46,8 @@ async def run_controller(cluster: Cluster, name: str) -> None:
         stack.enter_context(collector.tamed(controller.metrics.paused))
 
         logging.getLogger("aiohttp.server").addFilter(_not_the_callers_fault)
-        runner = web.AppRunner(
-            build_app(controller),
-            access_log=None,
-            handler_cancellation=True,
-            keepalive_timeout=IDLE_S,
-            shutdown_timeout=0.5,
+        runner = http.runner(
+            build_app(controller), handler_cancellation=True, keepalive_timeout=IDLE_S, shutdown_timeout=0.5
         )
         await runner.setup()
         stack.push_async_callback(runner.cleanup)
@@ -62,7 +59,9 @@ async def _listen(controller: Controller, runner: web.AppRunner) -> None:
     address, sites = controller.cluster.controllers[controller.name].address, len(controller.cluster.sites)
     log.info("controller %s listens on %s", controller.name, address)
     try:  # when a controller starts, every mover calls at once
-        await serve(split_address(address), controller.credentials.listening, runner.server, sites + USERS)
+        await serve(
+            split_address(address), controller.credentials.listening, runner.server, 2 * sites + USER_CONNECTIONS
+        )
     except OSError as error:
         raise Invalid("address", f"cannot listen on {address}: {error.strerror}") from None
 

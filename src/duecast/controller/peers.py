@@ -15,6 +15,8 @@ from duecast.net import tls
 
 T = TypeVar("T")
 CONNECT_S = 5.0
+MAX_ANSWER_BYTES = 1 << 16
+"""How much of a mover's answer is read. The longest honest one names two paths."""
 
 
 def open_session() -> aiohttp.ClientSession:
@@ -22,6 +24,8 @@ def open_session() -> aiohttp.ClientSession:
     return aiohttp.ClientSession(
         connector=aiohttp.TCPConnector(limit=0),
         timeout=aiohttp.ClientTimeout(total=None, sock_connect=CONNECT_S),
+        auto_decompress=False,
+        skip_auto_headers=["Accept-Encoding"],
         cookie_jar=aiohttp.DummyCookieJar(),
     )
 
@@ -51,8 +55,11 @@ class Peers:
                 headers={"Content-Type": "application/json"},
                 ssl=self._credentials.calling,
                 server_hostname=tls.identity("site", site),
+                allow_redirects=False,
             ) as response:
-                text = await response.read()
+                text = b""
+                while part := await response.content.read(MAX_ANSWER_BYTES - len(text)):
+                    text += part
             if response.ok:
                 return msgspec.json.decode(text, type=answer)
             complaint = msgspec.json.decode(text, type=Complaint)

@@ -222,6 +222,8 @@ class Status(Struct, frozen=True):
     sites: tuple[SiteView, ...]
     links: tuple[LinkView, ...]
     leader: str = ""
+    rounds: int = 0
+    """The number of rounds in a slot."""
 
 
 class TimetableView(Struct, frozen=True):

@@ -24,13 +24,15 @@ from duecast.mover.protocol import MAX_FRAME_BYTES
 from duecast.mover.sender import Sender, caller_of
 from duecast.mover.tunnel import splice
 from duecast.mover.wire import Wire
-from duecast.net import tls
+from duecast.net import http, tls
 from duecast.net.sockets import serve
 
 log = logging.getLogger(__name__)
 
 MAX_TUNNELS = 8
 """For each neighbour."""
+CONTROLLER_CALLS = 2048
+"""How many connections there is room for beside the neighbours'. Each publish under way takes one."""
 
 
 def _json(body: object, status: int = 200) -> web.Response:
@@ -78,7 +80,7 @@ class Server:
 
     async def run(self, routes: list[web.RouteDef]) -> None:
         """These routes go before its own."""
-        app = web.Application(middlewares=[_errors], client_max_size=1 << 16)
+        app = web.Application(middlewares=[http.guard(), _errors], client_max_size=1 << 16)
         app.add_routes(routes)
         app.router.add_get(link.PATH, self._link)
         app.router.add_get("/v1/tunnel/{controller}", self._tunnel)
@@ -87,11 +89,16 @@ class Server:
         app.router.add_get("/v1/status", self._show_status)
         site = self._keeper.core.site
         context = tls.server_context(self._cluster.certificates, "site", site, anonymous_clients=True)
-        runner = web.AppRunner(app, access_log=None, shutdown_timeout=0.05)
+        runner = http.runner(app, shutdown_timeout=0.05)
         await runner.setup()
         try:
             assert runner.server
-            await serve(self._own_address(), context, runner.server)
+            await serve(
+                self._own_address(),
+                context,
+                runner.server,
+                CONTROLLER_CALLS + len(self._pacers) * (MAX_MOVERS + MAX_TUNNELS),
+            )
         except OSError as error:
             raise Invalid(
                 "address", f"cannot listen on {self._cluster.mover_addresses[self._name]}: {error.strerror}"

@@ -3,21 +3,21 @@
 import asyncio
 import errno
 import logging
+import resource
 import select
 import socket
 import ssl
 from collections.abc import Callable, Sequence
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from typing import Any
-from weakref import WeakSet
 
+from duecast.net.connections import ANONYMOUS_S, Accepted, Connections
 from duecast.net.transport import AnyProtocol, TlsTransport
 
 log = logging.getLogger(__name__)
 
-HANDSHAKE_S = 30.0
-MAX_HANDSHAKES = 256
-"""One more drops the oldest, so that callers who say nothing cannot keep the others out."""
+MAX_CONNECTIONS = 256
+"""For each port, those in their handshake included, unless its server asks for more."""
 ACCEPT_AGAIN_S = 0.1
 ACCEPTS = 16
 """In one round of the event loop. A thousand handshakes in a row would hold up everything else for seconds."""
@@ -31,7 +31,7 @@ async def connect(address: tuple[str, int], context: ssl.SSLContext, name: str, 
             with socket.socket(family) as raw:
                 raw.setblocking(False)
                 await asyncio.get_running_loop().sock_connect(raw, target)
-                await _secure(raw, context, name, lambda: protocol)
+                await _secure(raw, context, name, lambda secured: TlsTransport(secured, protocol))
                 return
         except OSError as error:
             failure = error
@@ -45,19 +45,23 @@ async def serve(
 
     It has room for `more_callers` at once, beyond the usual number.
     """
-    porch = _Porch(context, greet, MAX_HANDSHAKES + more_callers)
+    max_files = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+    with suppress(ValueError, OSError):
+        resource.setrlimit(resource.RLIMIT_NOFILE, (max_files, max_files))
+    # Callers must never take the descriptors that the daemon needs for its files and its own calls.
+    room = min(MAX_CONNECTIONS + more_callers, resource.getrlimit(resource.RLIMIT_NOFILE)[0] * 3 // 4)
     with ExitStack() as stack:
-        await porch.run([stack.enter_context(each) for each in _listen(await _resolve(*address), porch.room)])
+        listeners = [stack.enter_context(each) for each in _listen(await _resolve(*address), room)]
+        await _Listener(context, greet, room).run(listeners)
 
 
-class _Porch:
-    """Where callers are until their handshake is done."""
+class _Listener:
+    """Accepts callers, and shakes hands with them."""
 
     def __init__(self, context: ssl.SSLContext, greet: Callable[[], AnyProtocol], room: int) -> None:
-        self._context, self._greet, self.room = context, greet, room
+        self._context, self._greet, self._connections = context, greet, Connections(room)
         self._tasks = asyncio.TaskGroup()
-        self._handshakes: dict[asyncio.Task[None], None] = {}  # the oldest first
-        self._admitted: WeakSet[TlsTransport] = WeakSet()
+        self._turns = asyncio.Semaphore(4 * ACCEPTS)
 
     async def run(self, listeners: list[socket.socket]) -> None:
         try:
@@ -65,8 +69,7 @@ class _Porch:
                 for listener in listeners:
                     self._tasks.create_task(self._accept(listener))
         finally:
-            for transport in list(self._admitted):
-                transport.abort()
+            self._connections.end_all()
 
     async def _accept(self, listener: socket.socket) -> None:
         loop = asyncio.get_running_loop()
@@ -82,19 +85,21 @@ class _Porch:
                 await asyncio.sleep(ACCEPT_AGAIN_S)
 
     def _begin(self, raw: socket.socket) -> None:
-        if len(self._handshakes) >= self.room:
-            del self._handshakes[oldest := next(iter(self._handshakes))]
-            oldest.cancel()
-        self._handshakes[task := self._tasks.create_task(self._admit(raw))] = None
-        task.add_done_callback(lambda _: self._handshakes.pop(task, None))
+        task = self._tasks.create_task(self._admit(raw))
+        self._connections.put(None, task, task.cancel)
+        task.add_done_callback(self._connections.discard)
         task.add_done_callback(lambda _: raw.close())  # it may never have run
 
     async def _admit(self, raw: socket.socket) -> None:
         try:
-            async with asyncio.timeout(HANDSHAKE_S):
-                self._admitted.add(await _secure(raw, self._context, None, self._greet))
+            async with asyncio.timeout(ANONYMOUS_S):
+                await _secure(raw, self._context, None, self._carry, self._turns)
         except OSError as error:
             log.debug("a caller did not get through the handshake: %s", error)
+
+    def _carry(self, secured: ssl.SSLSocket) -> TlsTransport:
+        self._connections.discard(asyncio.current_task())
+        return Accepted(secured, self._greet(), self._connections)
 
 
 def _listen(addresses: Sequence[tuple[Any, ...]], backlog: int) -> list[socket.socket]:
@@ -122,9 +127,16 @@ async def _resolve(host: str | None, port: int) -> Sequence[tuple[Any, ...]]:
 
 
 async def _secure(
-    raw: socket.socket, context: ssl.SSLContext, name: str | None, greet: Callable[[], AnyProtocol]
-) -> TlsTransport:
-    """Shakes hands, as the client if it is given the server's name. Takes the descriptor out of `raw`."""
+    raw: socket.socket,
+    context: ssl.SSLContext,
+    name: str | None,
+    carry: Callable[[ssl.SSLSocket], TlsTransport],
+    turns: asyncio.Semaphore | None = None,
+) -> None:
+    """Shakes hands, as the client if it is given the server's name. Takes the descriptor out of `raw`.
+
+    `turns` bounds the steps that all handshakes take in one round of the event loop, should many speak at once.
+    """
     loop = asyncio.get_running_loop()
     raw.setblocking(False)
     raw.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
@@ -140,12 +152,15 @@ async def _secure(
                 secured.do_handshake()
             except ssl.SSLWantReadError:
                 await _ready(secured, loop.add_reader, loop.remove_reader)
+                if turns:
+                    await turns.acquire()
+                    loop.call_soon(turns.release)
             except ssl.SSLWantWriteError:
                 await _ready(secured, loop.add_writer, loop.remove_writer)
             else:
-                transport = TlsTransport(secured, greet())
+                carry(secured)
                 unless_done.pop_all()
-                return transport
+                return
 
 
 def _has_hung_up(caller: socket.socket) -> bool:

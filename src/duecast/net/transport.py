@@ -39,7 +39,7 @@ class TlsTransport(asyncio.Transport):
         super().__init__(ends | {"socket": secured, "sslcontext": secured.context})
         self._socket, self._protocol, self._loop = secured, protocol, asyncio.get_running_loop()
         self._unsent: deque[memoryview] = deque()
-        self._unsent_bytes, self._wake_bytes = 0, 1
+        self._unsent_bytes, self._received_bytes, self._wake_bytes = 0, 0, 1
         self._reading = self._blocked = self._held_back = self._closing = self._closed = False
         protocol.connection_made(self)
         self.resume_reading()
@@ -63,14 +63,19 @@ class TlsTransport(asyncio.Transport):
         if self._reading and self._socket.pending():
             self._loop.call_soon(self._read)
 
+    def _may_read(self) -> bool:
+        """Asked before each read. A subclass that says no must stop the event loop from calling again."""
+        return True
+
     def _read(self) -> None:
         try:
             for _ in range(TURN_READS):
-                if not self._reading:
+                if not self._reading or not self._may_read():
                     return
                 if isinstance(self._protocol, asyncio.BufferedProtocol):
                     self._fill(self._protocol)
                 elif data := self._socket.read(RECORD_BYTES):
+                    self._received_bytes += len(data)
                     self._protocol.data_received(data)
                 else:
                     self._end(None)

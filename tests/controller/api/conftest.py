@@ -11,7 +11,9 @@ from tests.controller.records import bugs
 def shared_lab(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Lab]:
     """The mover of `idle` is not started, so that a test can speak in its place."""
     folder = tmp_path_factory.mktemp("api") / "lab"
-    with Lab(backbone("a-b b-c a-c c-idle"), SETTINGS, folder, shaped=False, controllers=2, members=1) as lab:
+    with Lab(
+        backbone("a-b b-c a-c c-idle"), SETTINGS, folder, shaped=False, controllers=2, members=1, tenants=["other"]
+    ) as lab:
         for name in lab.names.everyone:
             if name != "idle":
                 lab.daemons.start(name)

@@ -68,7 +68,7 @@ def test_tokens_come_and_go_without_a_restart_and_cancel_only_for_their_tenant(l
     file["tokens"].append({"name": "guest", "role": "submitter", "tenant": "guests", "sha256": sha256})
     submission = Submission(dataset=publish_noise(lab, "a", "slow", 20_000_000).id, destinations=("b",), within_s=600)
     with Client.from_cluster(lab.cluster, "new") as guest:
-        rewrite_and_reload(lab, tomli_w.dumps(file), "read 4 tokens")
+        rewrite_and_reload(lab, tomli_w.dumps(file), "read 5 tokens")
         ours, theirs, also_theirs = lab.client.submit(submission), guest.submit(submission), guest.submit(submission)
         with pytest.raises(Denied, match="tenant"):
             guest.cancel(ours.id)
@@ -77,7 +77,7 @@ def test_tokens_come_and_go_without_a_restart_and_cancel_only_for_their_tenant(l
 
         rewrite_and_reload(lab, "not a cluster file", "kept the old tokens")
         guest.status()
-        rewrite_and_reload(lab, original, "read 3 tokens")
+        rewrite_and_reload(lab, original, "read 4 tokens")
         with pytest.raises(Denied):
             guest.status()
 

@@ -9,6 +9,7 @@ from collections.abc import Iterator
 from datetime import UTC, datetime
 
 from duecast.cli import words
+from duecast.cli.doctor import edits
 from duecast.cli.doctor.certificates import daemons
 from duecast.cli.doctor.findings import Finding, expiry, or_else
 from duecast.client import AsyncClient
@@ -92,17 +93,14 @@ async def _ask_leader(cluster: Cluster, token: str | None) -> list[Finding]:
     try:
         async with AsyncClient.from_cluster(cluster, token.strip()) as client:
             status = await client.status()
-            return judge_status(cluster, status, time.time() - client.now_s())
+            findings = judge_status(cluster, status, time.time() - client.now_s())
+            return findings + await edits.check(cluster, status, client)
     except DuecastError as error:
         return [Finding("failed", "leader", str(error))]
 
 
 def judge_status(cluster: Cluster, status: Status, own_offset_s: float) -> list[Finding]:
     findings = [Finding("ok", "leader", f"{status.leader} leads, and knows this token")]
-    known = {site.name for site in status.sites} | {f"{link.source}→{link.target}" for link in status.links}
-    listed = {*cluster.sites} | {f"{a}→{b}" for a, others in cluster.topology.neighbours().items() for b in others}
-    if differing := sorted(known ^ listed):
-        findings.append(Finding("warning", "configuration", f"the leader's file differs in {words.some(differing)}"))
     if down := [site.name for site in status.sites if not site.up]:
         findings.append(Finding("failed", "sites", f"the leader does not hear from {words.some(down)}"))
     else:

@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import time
+import zlib
 from collections import Counter
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager, suppress
@@ -26,19 +27,21 @@ from duecast.controller.errors import Busy
 from duecast.controller.telemetry.metrics import Snapshot
 from duecast.model import protocol
 from duecast.model.errors import Denied, DuecastError, Invalid, Unavailable
-from duecast.net import patches, tls
+from duecast.model.orders import MAX_INVENTORY_BYTES
+from duecast.net import http, patches, tls
 
 audit_log = logging.getLogger("duecast.calls")
 
 UNDER_WAY = 512
 """Calls of one token at one controller. This is what bounds the queues behind it."""
 MAX_BODY_BYTES = 1 << 19
-MAX_INVENTORY_BYTES = 32 << 20
+MAX_SITE_SESSIONS = 32
+"""How many WebSockets one site may have open at one controller, those through its neighbours included."""
 
 
 def build_app(controller: Controller) -> web.Application:
     api = _Api(controller)
-    app = web.Application(middlewares=[_as_problems], client_max_size=MAX_BODY_BYTES)
+    app = web.Application(middlewares=[http.guard(api.identify), _as_problems], client_max_size=MAX_BODY_BYTES)
     app.on_response_prepare.append(api.sign_post)
     for operation in OPERATIONS:
         app.router.add_route(operation.method, operation.path, partial(api.call, operation))
@@ -70,7 +73,17 @@ class _Api:
     def __init__(self, controller: Controller) -> None:
         self._controller = controller
         self._under_way: Counter[str] = Counter()
+        self._sessions: Counter[str] = Counter()
+        self._rendering = asyncio.Lock()
         self._document = msgspec.json.encode(openapi.document())
+
+    def identify(self, request: web.Request) -> str | None:
+        """Names the caller whose throttle a request falls under. A standby throttles the calls that it passes on."""
+        if site := tls.caller(request, "site"):
+            return f"site {site}"
+        with suppress(Denied):
+            return None if _from_controller(request) else f"token {self._authenticate(request).name}"
+        return None
 
     async def call(self, operation: Operation, request: web.Request) -> web.Response:
         began_s, token, body = time.monotonic(), None, b""
@@ -96,6 +109,15 @@ class _Api:
         site = tls.caller(request, "site")
         if site is None or site not in self._controller.cluster.sites:
             raise Denied("only a mover of this cluster may connect here, with its certificate")
+        if self._sessions[site] >= MAX_SITE_SESSIONS:
+            raise Busy(f"site {site} already has {MAX_SITE_SESSIONS} connections to this controller")
+        self._sessions[site] += 1
+        try:
+            return await self._converse(site, request)
+        finally:
+            self._sessions[site] -= 1
+
+    async def _converse(self, site: str, request: web.Request) -> web.StreamResponse:
         controller, patient, patched = self._controller, "wait" in request.query, patches.WANTED in request.query
         if not patient and controller.leadership is None:
             controller.standing.turned_away(site)
@@ -146,7 +168,10 @@ class _Api:
                     lags = {hook.entry.name: max(0, newest - hook.delivered) for hook in leadership.webhooks}
                     snapshot = Snapshot(snapshot.clock_error_s, status, len(leadership.decider), lags)
             # With 1,000 sites that is 30,000 lines, which must not hold up the answers.
-            text = await asyncio.to_thread(self._controller.metrics.render, snapshot)
+            async with self._rendering:
+                began_s = time.monotonic()
+                text = await asyncio.to_thread(self._controller.metrics.render, snapshot)
+                await asyncio.sleep(time.monotonic() - began_s)  # no throttle sees that thread, which takes the GIL
         return web.Response(body=text, headers={"Content-Type": CONTENT_TYPE_PLAIN_0_0_4})
 
     async def sign_post(self, _request: web.Request, response: web.StreamResponse) -> None:
@@ -187,11 +212,18 @@ class _Api:
 async def _read(request: web.Request) -> bytes:
     try:
         async with asyncio.timeout(protocol.ANSWER_S):
-            return await request.read()
+            body = await request.read()
+        if (encoding := request.headers.get("Content-Encoding", "identity").lower()) in ("gzip", "deflate"):
+            body = zlib.decompressobj(wbits=zlib.MAX_WBITS + 32).decompress(body, MAX_BODY_BYTES + 1)
+        elif encoding != "identity":
+            raise Invalid("Content-Encoding", "must be gzip or deflate, if it is given")
+        if len(body) > MAX_BODY_BYTES:
+            raise web.HTTPRequestEntityTooLarge(MAX_BODY_BYTES, len(body))
     except web.HTTPRequestEntityTooLarge:
         raise Invalid("body", f"has more than {MAX_BODY_BYTES} bytes") from None
-    except (TimeoutError, web.RequestPayloadError):
+    except (TimeoutError, web.RequestPayloadError, zlib.error):
         raise Invalid("body", "did not arrive whole") from None
+    return body
 
 
 def _from_controller(request: web.Request) -> bool:

@@ -19,7 +19,7 @@ STALL_S = 30.0
 
 
 async def stream_events(controller: Controller, request: web.Request) -> web.StreamResponse:
-    after_text = request.headers.get("Last-Event-ID") or request.query.get("after", "0")
+    after_text = request.headers.get("Last-Event-ID", "").rpartition("-")[2] or request.query.get("after", "0")
     after = parse_query({"after": after_text}, EventFilter).after
     response = web.StreamResponse(headers={"Content-Type": "text/event-stream", "Cache-Control": "no-cache"})
     prefix = controller.cluster.file.ledger.prefix

@@ -297,6 +297,7 @@ class Core:
             now=as_datetime(now_s),
             term=self._orders.term,
             slot_s=planner.settings.slot_s,
+            rounds=planner.settings.rounds,
             reserve=planner.settings.reserve,
             active=len(planner.promises),
             at_risk=len(troubled) - will_miss,
