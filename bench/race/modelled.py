@@ -23,9 +23,10 @@ from duecast.model.api import Caller, Submission
 from duecast.model.chunks import Chunks
 from duecast.model.dataset import Dataset
 from duecast.model.orders import Fetch
+from duecast.model.scenario import ScenarioDisk
 from duecast.model.topology import Topology
 from duecast.mover.core.picker import Picker, chunks_of
-from duecast.simulator.movers import UNLIMITED_BYTES, Mover
+from duecast.simulator.movers import Disk, Mover
 
 PAYLOAD_SHARE, ASKS = 0.935, 2
 """As measured on links that are full both ways."""
@@ -39,7 +40,7 @@ class Race:
         self._dataset = Dataset("d" * 64, "copy", copy.size_bytes, SETTINGS.chunk_bytes)
         self._now_s = self._rng.uniform(0, SETTINGS.slot_s)
         self._core = Core(topology, SETTINGS, 1, {}, self._now_s)
-        self._movers = {site: Mover(site, UNLIMITED_BYTES) for site in self._rates_bps}
+        self._movers = {site.name: Mover(site, Disk(ScenarioDisk())) for site in topology.sites}
         self._coming: defaultdict[str, Chunks] = defaultdict(int)
         self._pickers: dict[tuple[str, str], Picker] = {}
         self._asks: Counter[tuple[str, str]] = Counter()
@@ -104,7 +105,7 @@ class Race:
 
     def _store(self, site: str, chunk: Chunks) -> None:
         mover, dataset = self._movers[site], self._dataset
-        mover.receive(dataset.id, chunk, dataset.chunk_bytes)
+        mover.receive(dataset.id, chunk)
         if mover.held[dataset.id] == dataset.whole and site in self._waiting:
             mover.landed.add(dataset.id)
             self._waiting.remove(site)

@@ -31,9 +31,9 @@ GOOD = [[AB, 1, 0, 8], [AB, 2, 8, 10], [BC, 2, 0, 8], [BC, 5, 8, 10]]
 def test_a_good_plan_passes_and_drifting_totals_are_noticed() -> None:
     planner, kept = offer(GOOD)
     assert kept
-    assert totals_problem(planner.timetable, planner.promises.values()) is None
+    assert totals_problem(planner.timetable, planner.site_time, planner.settings, planner.promises.values()) is None
     planner.timetable.booked[AB, 3] += 1
-    assert totals_problem(planner.timetable, planner.promises.values())
+    assert totals_problem(planner.timetable, planner.site_time, planner.settings, planner.promises.values())
 
 
 @pytest.mark.parametrize(

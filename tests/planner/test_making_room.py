@@ -31,7 +31,7 @@ def planner_on(links: str) -> Planner:
 
 def assert_sound(planner: Planner) -> None:
     assert planner.rejected_plans == 0
-    assert totals_problem(planner.timetable, planner.promises.values()) is None
+    assert totals_problem(planner.timetable, planner.site_time, planner.settings, planner.promises.values()) is None
     window = planner.window(planner.timetable.end_round, Limit.CAPACITY)
     assert (window.booked <= window.limit[window.pattern])[:, window.first - window.origin :].all()
     for promise in planner.promises.values():
@@ -116,7 +116,8 @@ def test_the_search_for_the_earliest_finish_turns_rough_once_its_work_is_done(mo
     """On a thousand sites, each of its thorough tries can take seconds."""
     planner, polished = planner_on("ab bc cd da be"), []
     assert ask(planner, "either way round", Copy(0, [2], 800, 20))
-    dataset = planner.promises["either way round"].dataset
+    dataset = replace(planner.promises["either way round"].dataset, id="another")
+    planner.hold(0, dataset.id, dataset.whole)
 
     def search(*arguments: Any) -> Ints:
         polished.append(arguments[-1])

@@ -119,9 +119,10 @@ async def copy(
 @click.command()
 @click.argument("size")
 @click.option("--from", "source", required=True, metavar="SITE", shell_complete=complete_site)
+@click.option("--files", type=click.IntRange(1, 2**40), default=1, help="How many files, if more than a few.")
 @terms_options
 @connected
-async def quote(session: Session, size: str, source: str, asked: Asked) -> Exit:
+async def quote(session: Session, size: str, source: str, files: int, asked: Asked) -> Exit:
     """Ask whether a copy of this size would fit. Books nothing.
 
     \b
@@ -129,7 +130,7 @@ async def quote(session: Session, size: str, source: str, asked: Asked) -> Exit:
     """
     if not (size_bytes := parse_size_bytes(size, "SIZE")):
         raise Invalid("SIZE", "must be above zero")
-    answer = await session.client.quote(asked.question(source, size_bytes))
+    answer = await session.client.quote(asked.question(source, size_bytes, files))
     if answer.promised:
         promise = words.when_from_now(answer.promised, session.now())
         session.answer(answer, Text.assemble(("It fits", "bold green"), f", by {promise}. Nothing has been booked."))
@@ -137,7 +138,7 @@ async def quote(session: Session, size: str, source: str, asked: Asked) -> Exit:
     if session.as_json:
         session.answer(answer)
     elif answer.refusal:
-        command = ["quote", size, "--from", source]
+        command = ["quote", size, "--from", source, *(["--files", str(files)] if files > 1 else [])]
         answers.tell_refusal(session, answer.refusal, command, asked.terms.destinations, asked.timing)
     return Exit.REFUSED
 

@@ -25,8 +25,8 @@ class Asked:
     def submission(self, dataset: str, labels: dict[str, str]) -> Submission:
         return Submission(**asdict(self.terms), dataset=dataset, labels=labels)
 
-    def question(self, source: str, size_bytes: int) -> Question:
-        return Question(**asdict(self.terms), source=source, size_bytes=size_bytes)
+    def question(self, source: str, size_bytes: int, files: int = 1) -> Question:
+        return Question(**asdict(self.terms), source=source, size_bytes=size_bytes, files=files)
 
 
 def read_terms(to: tuple[str, ...], within: str | None, by: str | None, asap: bool, now: datetime) -> Asked:

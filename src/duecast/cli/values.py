@@ -5,8 +5,9 @@ import re
 from collections.abc import Collection, Iterable
 from datetime import UTC, datetime, time, timedelta
 
+from duecast.model.dataset import NAME_PATTERN
 from duecast.model.errors import Invalid
-from duecast.model.topology import NAME_PATTERN, Topology
+from duecast.model.topology import Topology
 from duecast.model.units import as_datetime, parse_duration_s
 
 

@@ -5,8 +5,8 @@ import re
 from duecast.config.addresses import is_bucket_url, split_address, split_bucket_url
 from duecast.config.entries import ClusterFile, ControllerEntry, MemberEntry, SiteEntry
 from duecast.config.meaning import scrub_period_s
+from duecast.model.dataset import NAME_PATTERN
 from duecast.model.errors import Invalid
-from duecast.model.topology import NAME_PATTERN
 from duecast.model.units import parse_size_bytes
 
 MAX_MOVERS = 64

@@ -10,6 +10,7 @@ from duecast.model.events import Kind
 from duecast.model.settings import Policy
 
 Role = Literal["viewer", "submitter", "admin"]
+Positive = Annotated[float, msgspec.Meta(gt=0, le=1e12)]
 
 
 class _Entry(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
@@ -25,7 +26,8 @@ class SettingsEntry(_Entry, frozen=True):
     elbow_room: float | None = None
     horizon_slots: int | None = None
     ahead_slots: int | None = None
-    files_per_s: int | None = None
+    files_per_s: Positive | None = None
+    """For every site that does not declare its own."""
     keep: str | None = None
 
 
@@ -90,6 +92,11 @@ class SiteEntry(_Entry, frozen=True):
     """Use no more of the disk than this."""
     disk_rate: str | None = None
     """A size for each second, such as `2GB/s`."""
+    datasets_per_s: Positive | None = None
+    files_per_s: Positive | None = None
+    unpack_rate: str | None = None
+    hash_rate: str | None = None
+    """These four cap the speeds that the site's mover measures. The rates are sizes for each second."""
     scrub: str = "30d"
     """Hash everything that has landed or was published once in this time, or `never`."""
     relay: bool = False

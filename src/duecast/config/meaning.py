@@ -8,6 +8,7 @@ import msgspec
 from duecast.config.addresses import split_bucket_url
 from duecast.config.entries import ClusterFile, PolicyEntry, S3Entry, SiteEntry
 from duecast.model.errors import Invalid
+from duecast.model.resources import Speeds
 from duecast.model.settings import Policy, Settings
 from duecast.model.topology import Link, Site, Topology, Upload
 from duecast.model.units import parse_duration_s, parse_rate_bps, parse_size_bytes
@@ -16,6 +17,7 @@ from duecast.model.units import parse_duration_s, parse_rate_bps, parse_size_byt
 def settings_of(file: ClusterFile) -> Settings:
     policy, written = _policy(file.policy), msgspec.structs.asdict(file.settings)
     given: dict[str, Any] = {key: value for key, value in written.items() if value is not None}
+    given.pop("files_per_s", None)  # it goes into the topology
     for key, unit, parse in (
         ("slot", "s", parse_duration_s),
         ("keep", "s", parse_duration_s),
@@ -30,7 +32,8 @@ def topology_of(file: ClusterFile) -> Topology:
     def site(index: int, entry: SiteEntry) -> Site:
         disk_bps = _rate_bps(entry.disk_rate, f"sites[{index}].disk_rate") if entry.disk_rate else None
         upload = _upload(entry.s3, f"sites[{index}].s3")
-        return Site(entry.name, entry.relay, entry.lat, entry.lon, disk_bps, entry.groups, upload)
+        speeds = _speeds(entry, file.settings.files_per_s, f"sites[{index}]")
+        return Site(entry.name, entry.relay, entry.lat, entry.lon, disk_bps, entry.groups, upload, speeds)
 
     return Topology(
         tuple(site(index, entry) for index, entry in enumerate(file.sites)),
@@ -54,6 +57,16 @@ def _policy(entry: PolicyEntry) -> Policy:
         max_active=entry.max_active,
         max_datasets=entry.max_datasets,
     )
+
+
+def _speeds(entry: SiteEntry, usual_files_per_s: float | None, field: str) -> Speeds:
+    def bytes_per_s(text: str | None, key: str) -> float | None:
+        if text is not None and not _rate_bps(text, f"{field}.{key}"):
+            raise Invalid(f"{field}.{key}", "must be above zero")
+        return None if text is None else _rate_bps(text, f"{field}.{key}") / 8
+
+    rates = bytes_per_s(entry.unpack_rate, "unpack_rate"), bytes_per_s(entry.hash_rate, "hash_rate")
+    return Speeds(entry.datasets_per_s, entry.files_per_s or usual_files_per_s, *rates)
 
 
 def _upload(entry: S3Entry | None, field: str) -> Upload | None:

@@ -151,6 +151,7 @@ class Blueprint(NamedTuple):
             yield config.TokenEntry(tenant, "submitter", config.token_hash(token), tenant)
 
     def _site(self, site: Site, addresses: Mapping[str, str]) -> config.SiteEntry:
+        speeds = site.speeds
         return config.SiteEntry(
             site.name,
             addresses[site.name],
@@ -158,6 +159,10 @@ class Blueprint(NamedTuple):
             roots=() if site.relay else (self._relative(self.layout.root(site.name)),),
             space=f"{self.space_bytes[site.name]}B" if site.name in self.space_bytes else None,
             disk_rate=f"{site.disk_bps // 8}B/s" if site.disk_bps else None,
+            datasets_per_s=speeds.datasets_per_s,
+            files_per_s=speeds.files_per_s,
+            unpack_rate=f"{speeds.unpack_bytes_per_s:.0f}B/s" if speeds.unpack_bytes_per_s else None,
+            hash_rate=f"{speeds.hash_bytes_per_s:.0f}B/s" if speeds.hash_bytes_per_s else None,
             relay=site.relay,
             lat=site.lat,
             lon=site.lon,

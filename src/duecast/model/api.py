@@ -58,6 +58,8 @@ class Question(Terms, frozen=True, kw_only=True):
 
     source: Text
     size_bytes: Size
+    files: Annotated[int, Meta(ge=1, le=2**40)] = 1
+    """Many files take time and space to land. They are taken to be equally large."""
 
 
 class Claim(Struct, frozen=True):

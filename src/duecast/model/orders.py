@@ -143,7 +143,7 @@ class Inventory(Struct, frozen=True):
     """The next inventory goes on with this one's list. A full inventory ends with the first that has no more."""
     free_inodes: Count | None = None
     """None if the file system has no fixed number."""
-    block_bytes: Annotated[int, Meta(ge=1, le=2**30)] = 4096
+    block_bytes: Annotated[int, Meta(ge=1, le=2**22)] = 4096
     """The unit in which the store's file system allocates."""
     speeds: Speeds = Speeds()
     """What the mover is sure of: its latest measurements, less a margin. Repeated in every inventory."""

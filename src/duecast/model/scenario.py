@@ -22,13 +22,23 @@ class ScenarioLink(Struct, frozen=True):
     gbps: Positive
 
 
-class ScenarioRequest(Struct, frozen=True):
+class ScenarioRequest(Struct, frozen=True, omit_defaults=True):
     id: str
     at_s: Annotated[float, Meta(ge=0)]
     source: str
     destinations: tuple[str, ...]
     size_tb: Positive
     deadline_s: float
+    files: Annotated[int, Meta(ge=1, le=2**40)] = 1
+    """They are taken to be equally large."""
+
+
+class ScenarioDisk(Struct, frozen=True, forbid_unknown_fields=True):
+    """The file system of a site's store. What is left out has no limit."""
+
+    space_tb: Positive | None = None
+    inodes: Annotated[int, Meta(ge=1)] | None = None
+    block_bytes: Annotated[int, Meta(ge=1, le=2**22)] = 4096
 
 
 class Fault(Struct, frozen=True, omit_defaults=True):
@@ -48,6 +58,7 @@ class Scenario(Struct, frozen=True):
     links: tuple[ScenarioLink, ...]
     requests: tuple[ScenarioRequest, ...]
     faults: tuple[Fault, ...] = ()
+    disks: dict[str, ScenarioDisk] = {}
 
     def topology(self, scale: float = 1.0) -> Topology:
         """The backbone, with every rate multiplied by `scale`."""
@@ -65,6 +76,8 @@ def parse_scenario(text: bytes) -> Scenario:
     except msgspec.DecodeError as error:
         raise Invalid("scenario", str(error)) from None
     neighbours = scenario.topology().neighbours()
+    if unknown := scenario.disks.keys() - neighbours.keys():
+        raise Invalid("disks", f"unknown site {min(unknown)!r}")
     for index, fault in enumerate(scenario.faults):
         if fault.kind == "link_capacity" and fault.b not in neighbours.get(fault.a, ()):
             raise Invalid(f"faults[{index}]", f"no link joins {fault.a!r} and {fault.b!r}")

@@ -50,15 +50,13 @@ class Settings(Struct, frozen=True, kw_only=True):
     """Nothing is booked further ahead. A later deadline gets an earlier promise."""
     ahead_slots: int = 12
     """How far orders reach, and so how long promises are kept with no controller."""
-    files_per_s: int = 2000
-    """How fast a destination can create the files of a dataset."""
     keep_s: float = 7 * 86400.0
     """How long a finished request, and with it its idempotency key, is remembered."""
 
     policy: Policy = field(default_factory=Policy)
 
     def __post_init__(self) -> None:
-        for name in ("slot_s", "rounds", "chunk_bytes", "horizon_slots", "ahead_slots", "files_per_s", "keep_s"):
+        for name in ("slot_s", "rounds", "chunk_bytes", "horizon_slots", "ahead_slots", "keep_s"):
             if not 0 < getattr(self, name) < math.inf:
                 raise Invalid(f"settings.{name}", "must be above zero")
         if not 0 < self.payload_share <= 1:

@@ -5,10 +5,12 @@ from collections import Counter
 
 from msgspec import Struct
 
+from duecast.model.dataset import NAME_PATTERN, Dataset
 from duecast.model.errors import Invalid
 from duecast.model.resources import Speeds
 
-NAME_PATTERN = r"[A-Za-z0-9][A-Za-z0-9_.-]{0,62}"
+BUCKET_PASSES = 3
+"""A landing writes everything and reads it back. One that repairs a replica first reads what is left of it."""
 
 
 class Upload(Struct, frozen=True):
@@ -17,9 +19,9 @@ class Upload(Struct, frozen=True):
     rate_bps: int
     objects_per_s: int
 
-    def landing_s(self, size_bytes: int, files: int) -> float:
-        """A landing writes everything and reads it back. One that repairs a replica first reads what is left of it."""
-        return 3 * (8 * size_bytes / self.rate_bps + files / self.objects_per_s)
+    def pass_s(self, size_bytes: int, files: int) -> float:
+        """The time to write a whole dataset, or to read it."""
+        return 8 * size_bytes / self.rate_bps + files / self.objects_per_s
 
 
 class Site(Struct, frozen=True):
@@ -36,6 +38,19 @@ class Site(Struct, frozen=True):
     """None if its replicas are directories."""
     speeds: Speeds = Speeds()
     """As declared. Promises count on the lower of these and what the site's mover has measured."""
+
+    @property
+    def declared_speeds(self) -> Speeds:
+        """A landing cannot write, nor a check read, faster than the disk."""
+        disk_bytes_per_s = self.disk_bps and self.disk_bps / 8
+        return self.speeds.lower(Speeds(unpack_bytes_per_s=disk_bytes_per_s, hash_bytes_per_s=disk_bytes_per_s))
+
+    def landing_s(self, dataset: Dataset, speeds: Speeds, *, replica: bool = False) -> float:
+        """The local work after the last chunk, at these speeds. A replica that is there already is only checked."""
+        if self.upload:
+            passes = 1 if replica else BUCKET_PASSES
+            return speeds.sending_s(0) + passes * self.upload.pass_s(dataset.size_bytes, dataset.files)
+        return speeds.checking_s(dataset) if replica else speeds.landing_s(dataset)
 
 
 class Link(Struct, frozen=True):

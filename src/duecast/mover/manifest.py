@@ -15,11 +15,10 @@ from blake3 import blake3
 from msgspec import Meta, Struct
 
 from duecast.model.chunks import MAX_CHUNKS
-from duecast.model.dataset import Dataset, Name, Size
+from duecast.model.dataset import MAX_SEGMENTS, Dataset, Name, Size
 from duecast.model.errors import Invalid
 
 HASH_BYTES = 32
-MAX_SEGMENTS = 1 << 16
 MAX_MANIFEST_BYTES = MAX_CHUNKS * HASH_BYTES + MAX_SEGMENTS * 9 + 1024
 
 

@@ -8,12 +8,15 @@ import logging
 from collections import defaultdict
 from collections.abc import Iterator
 from contextlib import contextmanager
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
+from functools import partial
 
 import numpy as np
 
 from duecast.model.chunks import Chunks
 from duecast.model.dataset import Dataset
+from duecast.model.orders import Inventory
+from duecast.model.resources import UNLIMITED_SPACE, Space
 from duecast.model.settings import Settings
 from duecast.model.topology import Topology
 from duecast.planner.budget import Allowance, Ration
@@ -22,20 +25,49 @@ from duecast.planner.kernel import Bools, Floats, Ints
 from duecast.planner.routing.lending import Lender
 from duecast.planner.routing.prices import Prices
 from duecast.planner.routing.router import Demand, Effort, Router
-from duecast.planner.timetable.limits import UNLIMITED
-from duecast.planner.timetable.plans import NO_PLAN, Plan, Promise, in_order
+from duecast.planner.timetable.disks import Disks
+from duecast.planner.timetable.plans import (
+    END_STEP,
+    FIRST_STEP,
+    LINK,
+    NO_PLAN,
+    ROUND,
+    SITE,
+    STEPS_PER_ROUND,
+    TASK,
+    Holdings,
+    Plan,
+    Promise,
+    Task,
+    after_arrival,
+    booked_chunk_bytes,
+    in_order,
+)
 from duecast.planner.timetable.reconcile import Sifted, sift
-from duecast.planner.timetable.table import Limit, Timetable, Window
-from duecast.planner.validation import capacity_problem, delivery_problem
+from duecast.planner.timetable.sharing import DatasetPlans
+from duecast.planner.timetable.site_time import SiteTime
+from duecast.planner.timetable.table import Limit, Timetable, Window, overbooked
+from duecast.planner.validation import (
+    capacity_problem,
+    delivery_problem,
+    landing_problem,
+    site_time_problem,
+    space_problem,
+)
 
 log = logging.getLogger(__name__)
 
 LEAD_ROUNDS = 0.25
 """Time for a new booking to be saved and ordered before its round begins."""
+MAX_SIBLINGS = 32
+"""The most promises of one dataset that a search routes together, or asks for a landing to share."""
+NEVER = 2**62
 
 
 @dataclass
 class Draft:
+    room: Ints
+    """The unclaimed space at each site when the outermost draft began."""
     before: dict[Promise, Plan] = field(default_factory=dict)
     kept: bool = False
 
@@ -49,10 +81,12 @@ class Planner:
         """For each dataset, what each site has verified."""
         self.down: set[int] = set()
         """Sites that no plan should rely on, if it has a choice."""
-        self.space_bytes: Ints = np.full(len(self.backbone.names), UNLIMITED)
-        """Free at each site, before what is booked to arrive."""
-        self.spread_bytes: Ints = np.zeros_like(self.space_bytes)
-        """Set aside at each site for the work ahead that it only passes on."""
+        self.landed: list[set[str]] = [set() for _ in self.backbone.names]
+        """For each site, the datasets whose tree is in place there."""
+        self.site_time = SiteTime(topology, settings)
+        self._plans: dict[str, DatasetPlans] = {}
+        """For each dataset, the promises that have a plan in the timetable, those of open drafts included."""
+        self.disks = Disks(topology, self.backbone.heads, self._plans, self.holdings, self.landed)
         self.prices = Prices(self.timetable.links)
         self.lender = Lender(self.backbone.graph, self.prices)
         self.changed: dict[Promise, None] = {}
@@ -84,6 +118,7 @@ class Planner:
             self.first_round, self.settings.round_at(now_s + LEAD_ROUNDS * self.settings.round_s) + 1
         )
         self.timetable.cover(self.now_round, self.first_round + 2 * self.settings.rounds)
+        self.site_time.advance(self.now_round * STEPS_PER_ROUND)
 
     def window(self, end_round: int, limit: Limit = Limit.BOOKABLE, delay: int = 0) -> Window:
         self.timetable.cover(self.now_round, end_round)
@@ -93,7 +128,7 @@ class Planner:
     @contextmanager
     def draft(self) -> Iterator[Draft]:
         """Plans set within are undone at the end, unless `keep` has passed them. Drafts nest."""
-        draft = Draft()
+        draft = Draft(self._drafts[0].room if self._drafts else self.disks.room())
         self._drafts.append(draft)
         try:
             yield draft
@@ -125,8 +160,8 @@ class Planner:
             self.hurried = False
 
     def keep(self, draft: Draft, limit: Limit = Limit.BOOKABLE) -> bool:
-        for promise, before in draft.before.items():
-            if problem := self._problem(promise, before, limit.tolerated):
+        for promise in draft.before:
+            if problem := self._problem(promise, draft, limit.tolerated):
                 log.error("The checker rejected a plan for %s: %s.", promise.id, problem)
                 self.rejected_plans += 1
                 return False
@@ -140,32 +175,81 @@ class Planner:
         with self.draft() as draft:
             self.set_plan(promise, plan)
             is_open = np.isfinite(tolls[list(plan.routes)]).all()
-            return bool(is_open) and not self._problem(promise, draft.before[promise], Limit.STRETCHED)
+            return bool(is_open) and not self._problem(promise, draft, Limit.STRETCHED)
 
-    def _problem(self, promise: Promise, before: Plan, limit: Limit) -> str | None:
-        window = self.window(self.timetable.end_round, limit)
-        problem = delivery_problem(self.backbone.graph, promise, self.holdings[promise.dataset.id])
-        return problem or capacity_problem(window, before, promise.plan)
+    def _problem(self, promise: Promise, draft: Draft, limit: Limit) -> str | None:
+        window, before, dataset = self.window(self.timetable.end_round, limit), draft.before[promise], promise.dataset
+
+        def shared() -> list[Plan]:
+            return [draft.before.get(each, each.plan) for each in self.siblings(promise)]
+
+        return (
+            delivery_problem(self.backbone.graph, promise, self.holdings[dataset.id])
+            or capacity_problem(window, before, promise.plan, shared)
+            or landing_problem(self.backbone.graph, promise, before, partial(self.landing_shares, dataset))
+            or site_time_problem(self.site_time, window.first, before, promise.plan, shared)
+            or space_problem(self._drafts[0].room, self.disks.room())
+        )
 
     def set_plan(self, promise: Promise, plan: Plan) -> None:
         self._drafts[-1].before.setdefault(promise, promise.plan)
         self._swap(promise, plan)
 
     def _swap(self, promise: Promise, plan: Plan) -> None:
-        self.timetable.add(promise.plan.bookings, -promise.dataset.chunk_bytes)
-        self.timetable.add(plan.bookings, promise.dataset.chunk_bytes)
+        dataset = promise.dataset
+        plans = self._plans.get(dataset.id) or DatasetPlans(dataset)
+        if promise.plan is not NO_PLAN:
+            self._add(dataset, *plans.leave(promise), -1)
         promise.plan = plan
+        if plan is not NO_PLAN:
+            self._add(dataset, *plans.enter(promise), 1)
+        if plans.promises:
+            self._plans[dataset.id] = plans
+        else:
+            self._plans.pop(dataset.id, None)
+        self.disks.note_change(dataset.id)
+
+    def _add(self, dataset: Dataset, bookings: Ints, work: Ints, sign: int) -> None:
+        self.timetable.add(bookings, sign * booked_chunk_bytes(dataset, self.settings))
+        self.site_time.add(work, sign)
 
     def restore(self, promise: Promise) -> None:
         """Take in a promise with the plan that was saved for it."""
         self.timetable.cover(self.now_round, promise.end_round)
-        self.timetable.add(promise.plan.bookings, promise.dataset.chunk_bytes)
+        plan, promise.plan = promise.plan, NO_PLAN
+        self._swap(promise, replace(plan) if plan is NO_PLAN else plan)  # with no bookings it still claims space
         self.promises[promise.id] = promise
 
     def withdraw(self, promise: Promise) -> None:
         self._swap(promise, NO_PLAN)
         self.changed.pop(promise, None)
         del self.promises[promise.id]
+
+    def hold(
+        self, site: int, dataset: str, chunks: Chunks, *, landed: bool = False, allocated: Space | None = None
+    ) -> None:
+        """Take this to be all that the site has of the dataset."""
+        holdings, landed = self.holdings[dataset], landed and bool(chunks)
+        if holdings.get(site, 0) != chunks or landed != (dataset in self.landed[site]):
+            self.disks.note_change(dataset)
+        if chunks:
+            holdings[site] = chunks
+        else:
+            holdings.pop(site, None)
+        (self.landed[site].add if landed else self.landed[site].discard)(dataset)
+        self.disks.set_allocated(site, dataset, None if landed else allocated)
+
+    def set_resources(self, site: int, inventory: Inventory) -> None:
+        """Take in the free space and the speeds that the site reports."""
+        inodes = UNLIMITED_SPACE.inodes if inventory.free_inodes is None else inventory.free_inodes
+        free = Space(min(inventory.free_bytes, UNLIMITED_SPACE.size_bytes), min(inodes, UNLIMITED_SPACE.inodes))
+        self.disks.set_free(site, free, inventory.block_bytes)
+        self.site_time.set_measured(site, inventory.speeds)
+
+    def siblings(self, promise: Promise) -> list[Promise]:
+        """The other promises of the same dataset, with which it may share bookings."""
+        plans = self._plans.get(promise.dataset.id)
+        return [each for each in plans.promises if each is not promise] if plans else []
 
     def sift(self, promise: Promise, bookings: Ints, wanted: frozenset[int], without: Chunks = 0) -> Sifted:
         holdings = self.holdings[promise.dataset.id]
@@ -176,16 +260,152 @@ class Planner:
         rest = self.sift(promise, promise.plan.bookings, promise.plan.served, without=chunks)
         if rest.lacking:
             return self.unbook(promise, chunks | rest.lacking)
-        self.set_plan(promise, Plan(rest.bookings, promise.plan.served))
+        self.set_plan(promise, promise.plan.rerouted(rest.bookings))
         return chunks
 
+    # Booking local work.
+
+    def landing_shares(self, dataset: Dataset, site: int) -> int:
+        """The time that a destination needs for the dataset once every chunk is there."""
+        return self.site_time.to_land(site, dataset, replica=dataset.id in self.landed[site])
+
+    def serve(self, promise: Promise, wanted: frozenset[int], *, later: bool = False) -> frozenset[int]:
+        """Have the plan serve these destinations, and book their landings. The chunks are for `book`.
+
+        Returns those that have no time to land, and then the draft must be dropped. With `later`, landings that are
+        booked already move to a later time if there is one.
+        """
+        before = promise.plan
+        work, busy = before.work, set[int]()
+        self.set_plan(promise, Plan(before.bookings, wanted, work))
+        for site in sorted(wanted & self.site_time.limited):
+            needed, booked = self.landing_shares(promise.dataset, site), before.landings.get(site)
+            stands = site in before.served or (booked is not None and booked.shares >= needed)
+            if stands and not (later and booked):
+                continue
+            rows = None if later else self._landing_to_share(promise, site, needed)
+            if rows is None:
+                first_step = self.first_round * STEPS_PER_ROUND
+                own = self._plans[promise.dataset.id].alone_in(before.work_at(site, Task.LAND))
+                rows = self.site_time.place(site, Task.LAND, needed, first_step, promise.end_step, instead_of=own)
+            if rows is None or (stands and booked and rows[:, FIRST_STEP].min(initial=NEVER) <= booked.first_step):
+                busy |= set() if stands else {site}
+            else:
+                work = np.concatenate([work[(work[:, SITE] != site) | (work[:, TASK] != Task.LAND)], rows])
+        if work is not before.work:
+            self.set_plan(promise, Plan(before.bookings, wanted, work))
+        return frozenset(busy)
+
+    def _landing_to_share(self, promise: Promise, site: int, needed: int) -> Ints | None:
+        """One landing completes every request for the dataset, so one that is booked early enough will do."""
+        for sibling in self.siblings(promise)[-MAX_SIBLINGS:]:
+            landing = sibling.plan.landings.get(site)
+            if landing and site in sibling.plan.served and landing.shares >= needed:
+                begun = landing.first_step < self.first_round * STEPS_PER_ROUND
+                if landing.end_step <= promise.end_step and not (begun and promise.dataset.id in self.landed[site]):
+                    return sibling.plan.work_at(site, Task.LAND)
+        return None
+
+    def _book_sending(self, promise: Promise, bookings: Ints) -> bool:
+        """Book the time of the sources and relays that these bookings bring into the plan."""
+        plan, dataset, graph = promise.plan, promise.dataset, self.backbone.graph
+        last_rounds = dict(zip(graph.tail[bookings[:, LINK]].tolist(), bookings[:, ROUND].tolist(), strict=True))
+        parts = [plan.work]
+        for site in sorted((last_rounds.keys() & self.site_time.limited) - set(plan.work[:, SITE].tolist())):
+            first, end = self.first_round * STEPS_PER_ROUND, (last_rounds[site] + 1) * STEPS_PER_ROUND
+            if end <= first:
+                continue
+            shared = (each.plan.work_at(site, Task.SEND) for each in self.siblings(promise)[-MAX_SIBLINGS:])
+            rows = next((each for each in shared if len(each) and each[:, END_STEP].max() <= end), None)
+            if rows is None:
+                needed = self.site_time.to_send(site, dataset, dataset.id in self.landed[site])
+                rows = self.site_time.place(site, Task.SEND, needed, first, end)
+            if rows is None:
+                return False
+            parts.append(rows)
+        if len(parts) > 1:
+            self.set_plan(promise, Plan(plan.bookings, plan.served, np.concatenate(parts)))
+        return True
+
+    # Booking links.
+
     def book(self, promise: Promise, chunks: Chunks, router: Router) -> bool:
-        """Add bookings that bring these chunks to all the destinations that the plan serves."""
-        dataset, plan = promise.dataset, promise.plan
-        found = router.route(Demand(chunks, dataset.chunk_bytes, plan.served, self.holdings[dataset.id]))
-        if found is not None:
-            self.set_plan(promise, Plan(in_order([plan.bookings, *found]), plan.served))
-        return found is not None
+        """Add bookings that bring these chunks to all the destinations that the plan serves, or change nothing.
+
+        Chunks that other promises of the dataset are booked to bring there in time cost nothing. The rest are routed
+        afresh for all those promises together, so that each crosses a link once; and failing that, for this one alone.
+        """
+        with self.draft() as draft:
+            siblings = self.siblings(promise)
+            if siblings:
+                shared = self._bookings_to_share(promise, router)
+                lacking = self._sift_among(promise, shared, chunks).lacking
+                if not self._extend(promise, shared, chunks & ~lacking):
+                    return False
+                chunks = lacking
+            together = 0 < len(siblings) <= MAX_SIBLINGS and chunks and self._book_together(promise, chunks, router)
+            draft.kept = together or self._book_alone(promise, chunks, router)
+            return draft.kept
+
+    def _book_alone(self, promise: Promise, chunks: Chunks, router: Router) -> bool:
+        found = router.route(self._demand([promise], chunks, self.holdings[promise.dataset.id]))
+        return found is not None and self._append(promise, in_order(found))
+
+    def _book_together(self, promise: Promise, chunks: Chunks, router: Router) -> bool:
+        dataset, heads = promise.dataset, self.backbone.graph.head
+        sound = (each for each in self.siblings(promise) if each.plan.served and each.end_round > self.first_round)
+        others = [each for each in sound if not self.sift(each, each.plan.bookings, each.plan.served).lacking]
+        # What is under way cannot be booked again, so it stays, and the search starts from where that leads.
+        begun = self._bookings_to_share(promise, router)
+        begun = begun[begun[:, ROUND] < router.window.first]
+        for other in others:
+            begun = begun[~self.too_late(other, begun)]
+        begun = self.sift(promise, begun, frozenset(heads[begun[:, LINK]].tolist()), dataset.whole & ~chunks).bookings
+        with self.draft() as draft:
+            for other in others:
+                self.unbook(other, chunks)
+            holdings = after_arrival(self.holdings[dataset.id], self.backbone.heads, begun)
+            found = router.route(self._demand([promise, *others], chunks, holdings)) if others else None
+            if found is not None:
+                bookings = in_order([begun, *found])
+                draft.kept = all(self._extend(each, bookings, chunks) for each in (promise, *others))
+            return draft.kept
+
+    def _demand(self, promises: list[Promise], chunks: Chunks, holdings: Holdings) -> Demand:
+        arrival_rounds: dict[int, int] = {}
+        for promise in promises:
+            for site in promise.plan.served:
+                arrival_rounds[site] = min(promise.arrival_round(site), arrival_rounds.get(site, NEVER))
+        chunk_bytes = booked_chunk_bytes(promises[0].dataset, self.settings)
+        return Demand(chunks, chunk_bytes, frozenset(arrival_rounds), holdings, arrival_rounds)
+
+    def _bookings_to_share(self, promise: Promise, router: Router) -> Ints:
+        """The bookings of its dataset that are early enough for the promise, and that this search could have made."""
+        bookings = self._plans[promise.dataset.id].bookings()
+        unfit = self.too_late(promise, bookings) | overbooked(router.window._replace(first=self.now_round), bookings)
+        usable: Ints = bookings[
+            ~unfit & (bookings[:, ROUND] >= self.now_round) & (router.tolls[bookings[:, LINK]] < np.inf)
+        ]
+        return usable
+
+    def too_late(self, promise: Promise, bookings: Ints) -> Bools:
+        """Which of these bookings end after the promise's own must, or after a landing that it has booked begins."""
+        ends = np.full(len(self.backbone.names), promise.end_round)
+        for site in promise.plan.served.intersection(promise.plan.landings):
+            ends[site] = promise.arrival_round(site)
+        late: Bools = bookings[:, ROUND] >= ends[self.backbone.graph.head[bookings[:, LINK]]]
+        return late
+
+    def _sift_among(self, promise: Promise, bookings: Ints, chunks: Chunks) -> Sifted:
+        return self.sift(promise, bookings, promise.plan.served, without=promise.dataset.whole & ~chunks)
+
+    def _extend(self, promise: Promise, bookings: Ints, chunks: Chunks) -> bool:
+        """Add to the plan what it needs of these bookings, for these chunks."""
+        return self._append(promise, self._sift_among(promise, bookings, chunks).bookings)
+
+    def _append(self, promise: Promise, bookings: Ints) -> bool:
+        self.set_plan(promise, promise.plan.rerouted(in_order([promise.plan.bookings, bookings])))
+        return not self.site_time.limited or self._book_sending(promise, bookings)
 
     def router(
         self, promise: Promise, effort: Effort, limit: Limit = Limit.BOOKABLE, *, hopeful: bool = False, delay: int = 0
@@ -203,20 +423,11 @@ class Planner:
         )
 
     def tolls(self, promise: Promise, *, hopeful: bool) -> Floats:
-        closed = self.short_of_space(promise.dataset)
+        closed = self.disks.too_small_to_relay(promise.dataset)
+        if self.site_time.limited:
+            closed |= self.site_time.too_busy_to_relay(self.first_round * STEPS_PER_ROUND, promise.end_step)
         closed[list(promise.destinations)] = False
         tolls = np.where(closed[self.backbone.graph.head], np.inf, self.prices.scarcity)
         if self.down:
             tolls[self.backbone.mask(self.down)[self.backbone.graph.tail]] *= 1000 if hopeful else np.inf
         return tolls
-
-    def room_bytes(self) -> Ints:
-        """The space at each site that nothing has claimed."""
-        return self.space_bytes - self.timetable.inbound_bytes - self.spread_bytes
-
-    def short_of_space(self, dataset: Dataset, *, landing: bool = False) -> Bools:
-        """The sites that have no room for what they lack of this dataset."""
-        room_bytes = self.room_bytes()
-        for site, held in self.holdings[dataset.id].items():
-            room_bytes[site] = UNLIMITED if held == dataset.whole else room_bytes[site] + dataset.bytes_in(held)
-        return room_bytes < dataset.size_bytes + landing * dataset.packed_bytes

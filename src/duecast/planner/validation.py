@@ -3,14 +3,31 @@
 It is short, it goes chunk by chunk, and it uses nothing from the code that finds plans.
 """
 
-from collections import Counter
-from collections.abc import Collection
+from collections import defaultdict
+from collections.abc import Callable, Iterable
 
 import numpy as np
 
+from duecast.model.chunks import Chunks, span
+from duecast.model.dataset import Dataset
+from duecast.model.settings import Settings
 from duecast.planner.graph.steiner import Graph
 from duecast.planner.kernel import Ints, kernel
-from duecast.planner.timetable.plans import END, FIRST, LINK, ROUND, Holdings, Plan, Promise, as_flags
+from duecast.planner.timetable.plans import (
+    END,
+    FIRST,
+    LINK,
+    NO_WORK,
+    ROUND,
+    STEPS_PER_ROUND,
+    WHOLE_STEP,
+    Holdings,
+    Plan,
+    Promise,
+    as_flags,
+    booked_chunk_bytes,
+)
+from duecast.planner.timetable.site_time import SiteTime
 from duecast.planner.timetable.table import Timetable, Window, overbooked
 
 _HELD, _NEVER = -(2**62), 2**62
@@ -43,40 +60,103 @@ def _deliver(bookings: Ints, tails: Ints, heads: Ints, wanted: Ints, arrival: In
     return 0
 
 
-def capacity_problem(window: Window, before: Plan, after: Plan) -> str | None:
+def capacity_problem(window: Window, before: Plan, after: Plan, shared: Callable[[], list[Plan]]) -> str | None:
     """Why a change of plan, already in the timetable, takes more than there is.
 
     A fault can leave old bookings over the limit until they are repaired, and the past cannot be changed. There a plan
-    may keep what it had, and gain nothing.
+    may keep what it had, and share what the dataset's other plans had, and gain nothing.
     """
-    doubtful = overbooked(window, after.bookings) | (after.bookings[:, ROUND] < window.first)
-    if not doubtful.any():
+    doubtful = after.bookings[overbooked(window, after.bookings) | (after.bookings[:, ROUND] < window.first)]
+    if not len(doubtful):
         return None
-    had = before.until(after.bookings[doubtful, ROUND].max() + 1)
-    gained = _chunks_by_round(after.bookings[doubtful]) - _chunks_by_round(had)
-    return f"no room at (link, round) {next(iter(gained))}" if gained else None
+    end_round, wanted = doubtful[:, ROUND].max() + 1, _chunks_by_cell([doubtful])
+    had = _chunks_by_cell([before.until(end_round)])
+    gained = [cell for cell, chunks in wanted.items() if chunks.bit_count() > had[cell].bit_count()]
+    if gained:
+        had = _chunks_by_cell(plan.until(end_round) for plan in (before, *shared()))
+        gained = [cell for cell in gained if wanted[cell] & ~had[cell]]
+    return f"no room at (link, round) {gained[0]}" if gained else None
 
 
-def _chunks_by_round(bookings: Ints) -> Counter[tuple[int, int]]:
-    counts: Counter[tuple[int, int]] = Counter()
-    for link, round_, first, end in bookings.tolist():
-        counts[link, round_] += end - first
-    return counts
+def _chunks_by_cell(parts: Iterable[Ints]) -> defaultdict[tuple[int, int], Chunks]:
+    cells: defaultdict[tuple[int, int], Chunks] = defaultdict(int)
+    for bookings in parts:
+        for link, round_, first, end in bookings.tolist():
+            cells[link, round_] |= span(first, end)
+    return cells
 
 
-def totals_problem(timetable: Timetable, promises: Collection[Promise]) -> str | None:
-    """Why the timetable's running totals differ from the sum of all plans."""
+def landing_problem(graph: Graph, promise: Promise, before: Plan, needed: Callable[[int], int]) -> str | None:
+    """Why some destination would not land in time. One that was served already is not held to a newer estimate."""
+    plan = promise.plan
+    for site in plan.served - before.served if plan.work is before.work else plan.served:
+        booked, had = (each.landings[site].shares if site in each.landings else 0 for each in (plan, before))
+        if booked < needed(site) and (site not in before.served or booked < had):
+            return f"site {site} has too little time booked to land"
+    if not plan.landings:
+        return None
+    last_rounds = np.full(len(graph.in_start), _HELD)
+    np.maximum.at(last_rounds, graph.head[plan.bookings[:, LINK]], plan.bookings[:, ROUND])
+    for site, landing in plan.landings.items():
+        early = landing.first_step < (int(last_rounds[site]) + 1) * STEPS_PER_ROUND
+        if site in plan.served and (early or landing.end_step > promise.end_step):
+            return f"site {site} is booked to land before its chunks arrive, or too late"
+    return None
+
+
+def site_time_problem(
+    site_time: SiteTime, first_round: int, before: Plan, after: Plan, shared: Callable[[], list[Plan]]
+) -> str | None:
+    """Why the work that a plan has gained, already in the timetable, lies in the past or exceeds a site's time."""
+    if after.work is before.work:
+        return None
+    for row in _rows([after]) - _rows([before]):
+        site, _, first, end, share = row
+        if first >= end or share <= 0:
+            return "a row of work is malformed"
+        has_room = first >= first_round * STEPS_PER_ROUND and site_time.booked_in(site, first, end).max() <= WHOLE_STEP
+        if not has_room and row not in _rows(shared()):
+            return f"site {site} has no time in steps {first} to {end}"
+    return None
+
+
+def _rows(plans: Iterable[Plan]) -> set[tuple[int, ...]]:
+    return {tuple(row) for plan in plans for row in plan.work.tolist()}
+
+
+def space_problem(room_before: Ints, room: Ints) -> str | None:
+    """Why a change claims space that a site does not have. A disk that is short already may stay so."""
+    short = (room < np.minimum(0, room_before)).any(axis=1)
+    return f"site {short.argmax()} has no space" if short.any() else None
+
+
+def totals_problem(
+    timetable: Timetable, site_time: SiteTime, settings: Settings, promises: Iterable[Promise]
+) -> str | None:
+    """Why the running totals differ from the sum of all plans, in which what a dataset's plans share counts once."""
+    by_dataset: defaultdict[Dataset, list[Plan]] = defaultdict(list)
+    for promise in promises:
+        by_dataset[promise.dataset].append(promise.plan)
+    sums = [(booked_chunk_bytes(dataset, settings), *_union(plans)) for dataset, plans in by_dataset.items()]
+    all_work = np.concatenate([NO_WORK, *(work for _, _, work in sums)])
 
     def add_all(sign: int) -> None:
-        for each in promises:
-            _total(
-                timetable.booked, timetable.rows, timetable.origin, each.plan.bookings, sign * each.dataset.chunk_bytes
-            )
+        for chunk_bytes, bookings, _ in sums:
+            _total(timetable.booked, timetable.rows, timetable.origin, bookings, sign * chunk_bytes)
+        site_time.add(all_work, sign)
 
     add_all(-1)  # in place, since a week of 1,000 sites is 600 MB
-    differ = timetable.booked.any()
+    differ = timetable.booked.any() or site_time.booked.any()
     add_all(1)
     return "the totals differ from the plans" if differ else None
+
+
+def _union(plans: list[Plan]) -> tuple[Ints, Ints]:
+    if len(plans) == 1:
+        return plans[0].bookings, plans[0].work
+    cells = _chunks_by_cell(plan.bookings for plan in plans)
+    bookings = np.array([(*cell, 0, chunks.bit_count()) for cell, chunks in cells.items()], np.int64)
+    return bookings.reshape(-1, 4), np.array(list(_rows(plans)), np.int64).reshape(-1, 5)
 
 
 @kernel

@@ -13,10 +13,10 @@ from itertools import count
 
 from duecast.controller.state_machine import Core, warm_up
 from duecast.model.api import Caller, CapacityChange, Submission
-from duecast.model.dataset import Dataset, chunk_bytes_for
+from duecast.model.dataset import Dataset, described
 from duecast.model.errors import Conflict, Invalid, NotFound
 from duecast.model.events import Event
-from duecast.model.scenario import Fault, Scenario, ScenarioRequest
+from duecast.model.scenario import Fault, Scenario, ScenarioDisk, ScenarioRequest
 from duecast.model.settings import Settings
 from duecast.model.units import GBPS, TB, as_datetime
 from duecast.simulator.history import History
@@ -45,7 +45,8 @@ class Simulation:
         """With `space_bytes` every site has so much, and users remove their replicas soon after a request is over."""
         warm_up()
         self._topology, self._settings, self._history = scenario.topology(), settings, history
-        self._network = Network(self._topology, settings, space_bytes)
+        usual = {site.name: ScenarioDisk(space_bytes / TB) for site in scenario.sites} if space_bytes else {}
+        self._network = Network(self._topology, settings, usual | scenario.disks)
         self._tidy_users = space_bytes is not None
         self._saved: dict[str, bytes] = {}
         self._terms, self._order = count(1), count()
@@ -166,7 +167,7 @@ class Simulation:
             return
         size_bytes, now_s = max(1, round(request.size_tb * TB)), self._now_s
         id_ = hashlib.sha256(request.id.encode()).hexdigest()
-        dataset = Dataset(id_, id_[:12], size_bytes, chunk_bytes_for(size_bytes, self._settings.chunk_bytes))
+        dataset = described(id_, id_[:12], size_bytes, request.files, self._settings.chunk_bytes)
         submission = Submission(
             dataset=id_, destinations=request.destinations, deadline=as_datetime(request.deadline_s)
         )
@@ -219,12 +220,33 @@ class Simulation:
         for transfer in self._network.carry(start_s):
             self._last_change_s = self._now_s
             dataset, receiver = transfer.dataset, self._network.movers[transfer.receiver]
-            receiver.receive(dataset.id, transfer.chunks, size_bytes := dataset.bytes_in(transfer.chunks))
-            self._sent_bytes[transfer.sender, transfer.receiver] += size_bytes
+            receiver.receive(dataset.id, transfer.chunks)
+            self._sent_bytes[transfer.sender, transfer.receiver] += dataset.bytes_in(transfer.chunks)
             self._history.transferred(transfer, start_s, self._now_s)
             if receiver.held[dataset.id] == dataset.whole and self._history.is_destination(dataset.id, receiver.site):
-                receiver.landed.add(dataset.id)
-                self._history.completed(dataset.id, receiver.site, self._now_s)
+                receiver.begin_landing(dataset)
+        for mover in [mover for mover in self._network.movers.values() if mover.up and mover.landings_s]:
+            left_s = dict(mover.landings_s)
+            for dataset, after_s in mover.work(self._network.datasets, self._settings.round_s):
+                if after_s:
+                    self._at(self._now_s + after_s, partial(self._land_and_report, mover, dataset))
+                else:
+                    self._land(mover, dataset)
+            if mover.landings_s != left_s:
+                self._last_change_s = self._now_s
+
+    def _land(self, mover: Mover, dataset: Dataset) -> None:
+        mover.land(dataset)
+        self._history.completed(dataset.id, mover.site, self._now_s)
+
+    def _land_and_report(self, mover: Mover, dataset: Dataset) -> None:
+        if mover.held.get(dataset.id) != dataset.whole:
+            return
+        if mover.up:
+            self._land(mover, dataset)
+            self._tick()
+        else:
+            mover.begin_landing(dataset)
 
     def _close_slot(self) -> None:
         slot = self._settings.slot_at(self._carried_s - 1e-6)

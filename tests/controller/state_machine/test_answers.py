@@ -5,6 +5,7 @@ import pytest
 
 from duecast.model.api import Question, Submission
 from duecast.model.errors import Conflict, Invalid, NotFound
+from duecast.model.resources import Speeds
 from duecast.model.topology import Upload
 from duecast.model.units import as_datetime
 from tests.controller.state_machine.stage import CALLER, CHUNK_BYTES, START_S, Stage
@@ -130,12 +131,12 @@ def test_a_replica_of_an_earlier_request_is_a_source() -> None:
 
 def test_space_is_part_of_admission() -> None:
     stage = Stage("a-r r-b a-s s-t t-b")
-    stage.free_bytes |= {"b": 150 * CHUNK_BYTES, "r": 50 * CHUNK_BYTES}
+    stage.free_bytes |= {"b": 194_260, "r": 50 * CHUNK_BYTES}
     stage.wait(0)
     assert stage.links(stage.promise("a", "b", 100, 120)) == {"a-s", "s-t", "t-b"}
     refusal = stage.ask("a", "b", 100, 120).refusal
     assert refusal
-    assert (refusal.kind, refusal.reason) == ("no_space", "site b has room for 50 kB more, and this needs 100 kB")
+    assert (refusal.kind, refusal.reason) == ("no_space", "site b has room for 50 kB more, and this needs 144 kB")
 
 
 @pytest.mark.parametrize("slow", ["a", "b"])
@@ -146,7 +147,7 @@ def test_disk_rate_is_part_of_admission(slow: str) -> None:
 
 
 def test_many_files_take_time_to_land() -> None:
-    stage = Stage("a-b", files_per_s=100)
+    stage = Stage("a-b", sites={"b": {"speeds": Speeds(files_per_s=100)}})
     assert stage.submit(stage.publish("a", 800, files=2000), "b", 120).state == "refused"
     assert stage.submit(stage.publish("a", 800, files=2000), "b", 140).state == "active"
 
@@ -239,7 +240,7 @@ def test_no_proof_is_given_for_a_deadline_beyond_the_horizon() -> None:
 
 
 def test_no_proof_leans_on_the_time_that_files_take_to_land() -> None:
-    stage = Stage("a-b", files_per_s=100)
+    stage = Stage("a-b", sites={"b": {"speeds": Speeds(files_per_s=100)}})
     refusal = stage.submit(stage.publish("a", 800, files=2000), "b", 120).refusal
     assert refusal
     assert (refusal.kind, refusal.proof) == ("no_plan_found", None)

@@ -38,7 +38,7 @@ def test_space_that_spreading_will_take_is_not_promised_and_a_full_site_is_spare
         stage.promise("s", "a b c", 2000, 10_000)
         stage.wait(stage.settings.slot_s)
         assert bool(first_fetches(stage, "x")) == helps
-        assert stage.ask("s", "x", room_chunks, 10_000).state == ("refused" if helps else "active")
+        assert stage.ask("s", "x", room_chunks - 200, 10_000).state == ("refused" if helps else "active")
 
 
 def test_a_site_that_only_helps_leaves_its_thin_links_alone() -> None:

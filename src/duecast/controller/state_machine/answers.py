@@ -9,8 +9,9 @@ import msgspec
 
 from duecast.controller.state_machine.capacity import Capacity
 from duecast.controller.state_machine.records import RequestRecord
+from duecast.controller.state_machine.shortages import lacks_space, lacks_time
 from duecast.controller.state_machine.sites import Sites
-from duecast.controller.state_machine.terms import Finish
+from duecast.controller.state_machine.terms import end_round_for, promised_s_for
 from duecast.model.api import Claim, Offer, Proof, Refusal
 from duecast.model.dataset import Dataset
 from duecast.model.settings import Policy
@@ -47,8 +48,10 @@ class Answers:
 
     def answer(self, ask: Ask, *, dry_run: bool, claimed_round: int = 0) -> float | Refusal:
         """The promised finish, or a refusal. A repair that is under way has the rounds before `claimed_round`."""
-        planner, finish = self._planner, Finish(self._planner, ask.dataset, ask.destinations)
-        end_round = self._horizon if ask.deadline_s is None else min(self._horizon, finish.end_round(ask.deadline_s))
+        planner, settings = self._planner, self._planner.settings
+        end_round = (
+            self._horizon if ask.deadline_s is None else min(self._horizon, end_round_for(ask.deadline_s, settings))
+        )
         promise = Promise(ask.id, ask.dataset, ask.destinations, end_round)
         refusal = self._obstacle(promise)
         if refusal is None:
@@ -65,12 +68,12 @@ class Answers:
             if verdict.objection:
                 return Refusal("policy", f"policy: {verdict.objection}")
             if verdict:
-                as_asked = ask.deadline_s is not None and promise.end_round == finish.end_round(ask.deadline_s)
-                return ask.deadline_s if ask.deadline_s and as_asked else finish.promised_s(promise.end_round)
-            refusal = self._no_room(promise, ask.deadline_s or finish.promised_s(end_round), verdict.proof)
+                as_asked = ask.deadline_s is not None and promise.end_round == end_round_for(ask.deadline_s, settings)
+                return ask.deadline_s if ask.deadline_s and as_asked else promised_s_for(promise.end_round, settings)
+            refusal = self._no_room(promise, ask.deadline_s or promised_s_for(end_round, settings), verdict.proof)
         if planner.hurried:
             return msgspec.structs.replace(refusal, reason=f"{refusal.reason}; {NO_OFFER}")
-        return msgspec.structs.replace(refusal, offer=self._offer(promise, finish))
+        return msgspec.structs.replace(refusal, offer=self._offer(promise))
 
     @property
     def _horizon(self) -> int:
@@ -80,8 +83,10 @@ class Answers:
 
     def _unable(self, promise: Promise) -> frozenset[int]:
         """The destinations that are down or full."""
-        full = self._planner.short_of_space(promise.dataset, landing=True)
-        return frozenset(site for site in promise.destinations if site in self._planner.down or full[site])
+        planner = self._planner
+        return frozenset(
+            site for site in promise.destinations if site in planner.down or lacks_space(planner, promise.dataset, site)
+        )
 
     def _obstacle(self, promise: Promise) -> Refusal | None:
         """A reason to refuse that has nothing to do with the links."""
@@ -96,17 +101,15 @@ class Answers:
         for site in sorted(self._unable(promise)):
             if site in planner.down:
                 return Refusal("site_down", f"site {self._names[site]} is down")
-            room, needs = max(0, planner.room_bytes()[site]), dataset.size_bytes + dataset.packed_bytes
-            return Refusal(
-                "no_space",
-                f"site {self._names[site]} has room for {format_size(room)} more, and this needs {format_size(needs)}",
-            )
+            return Refusal("no_space", lacks_space(planner, dataset, site) or "")
         return None
 
     def _no_room(self, promise: Promise, deadline_s: float, proof: CutProof | None) -> Refusal:
         planner = self._planner
         if promise.end_round <= planner.first_round:
             return Refusal("too_soon", f"nothing can be planned, sent and verified by {format_time(deadline_s)}")
+        if not proof and (reason := lacks_time(planner, promise, deadline_s)):
+            return Refusal("no_plan_found", reason)
         window = planner.window(promise.end_round)
         cuts = [proof.cut] if proof else narrow_cuts(planner, promise, window, promise.dataset.whole)
         proof = proof if proof and self._is_firm(proof) and self._covers(proof, deadline_s) else None
@@ -125,7 +128,7 @@ class Answers:
         return Refusal("no_plan_found", f"no plan was found: as things are booked, {reason}", bottleneck)
 
     def _covers(self, proof: CutProof, deadline_s: float) -> bool:
-        """Its window must not lean on the horizon, or on the time that files take to land, which nobody can check."""
+        """Its window must not lean on the horizon, which nobody can check."""
         last_s = max([deadline_s, *(self._requests[id_].due_s for id_, _ in proof.claims)])
         return last_s <= (proof.end_round + 2) * self._planner.settings.round_s
 
@@ -153,7 +156,7 @@ class Answers:
             claims=tuple(Claim(*claim) for claim in proof.claims),
         )
 
-    def _offer(self, promise: Promise, finish: Finish) -> Offer | None:
+    def _offer(self, promise: Promise) -> Offer | None:
         planner, unable = self._planner, self._unable(promise)
         later = None if unable else earliest(planner, promise, self._horizon, OFFER)
         fewer = most_destinations(planner, replace(promise, destinations=promise.destinations - unable), OFFER)
@@ -161,7 +164,7 @@ class Answers:
         if not (later or fewer):
             return None
         return Offer(
-            as_datetime(finish.promised_s(self._remember(later).end_round)) if later else None,
+            as_datetime(promised_s_for(self._remember(later).end_round, planner.settings)) if later else None,
             tuple(sorted(self._names[site] for site in self._remember(fewer).destinations)) if fewer else (),
         )
 

@@ -73,8 +73,7 @@ class Catalogue:
         self._index(record)
         self.note_sites(record, [source])
         self._outbox.save("dataset", dataset.id, record)
-        self._sites.assume(site, dataset.id, dataset.whole)
-        self._sites[site].landed.add(dataset.id)
+        self._sites.assume(site, dataset.id, dataset.whole, landed=True)
         self._sites[site].loose.pop(dataset.id, None)
         self._sites[site].unknown.pop(dataset.id, None)
         self._outbox.tell(
@@ -132,7 +131,7 @@ class Catalogue:
 
     def view(self, record: DatasetRecord, tenant: str) -> DatasetView:
         id_, names, source = record.dataset.id, self._planner.backbone.names, record.publication(tenant).source
-        landed = (names[site] for site in self._planner.holdings[id_] if id_ in self._sites[site].landed)
+        landed = (names[site] for site in self._planner.holdings[id_] if id_ in self._planner.landed[site])
         return DatasetView(record.dataset, source, tuple(sorted(set(landed) - {source})), tuple(record.publications))
 
     def remove_replica(self, record: DatasetRecord, name: str, caller: Caller, now_s: float) -> None:

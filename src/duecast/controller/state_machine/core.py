@@ -23,7 +23,7 @@ from duecast.controller.state_machine.terms import check_source, deadline_in, de
 from duecast.controller.state_machine.unacknowledged import Unacknowledged
 from duecast.controller.state_machine.views import request_view, timetable_view
 from duecast.model import api
-from duecast.model.dataset import Dataset, chunk_bytes_for
+from duecast.model.dataset import Dataset, described
 from duecast.model.errors import Conflict, NotFound, Unavailable
 from duecast.model.events import Event
 from duecast.model.orders import Inventory, Orders
@@ -121,10 +121,13 @@ class Core:
     def quote(self, question: api.Question, caller: api.Caller, now_s: float) -> api.Quote:
         check_source(self._topology, question.source, "source")
         size_bytes, names = question.size_bytes, destinations_in(question, question.source, self._topology)
-        dataset = Dataset(QUOTE, QUOTE, size_bytes, chunk_bytes_for(size_bytes, self.planner.settings.chunk_bytes))
-        self.planner.holdings[QUOTE] = {self._number[question.source]: dataset.whole}
+        dataset = described(QUOTE, QUOTE, size_bytes, question.files, self.planner.settings.chunk_bytes)
         ask = Ask(QUOTE, dataset, frozenset(self._number[name] for name in names), deadline_in(question, now_s))
-        answer = self._answer(ask, caller, now_s, dry_run=True)
+        self.planner.hold(source := self._number[question.source], QUOTE, dataset.whole, landed=True)
+        try:
+            answer = self._answer(ask, caller, now_s, dry_run=True)
+        finally:
+            self.planner.hold(source, QUOTE, 0)
         return api.Quote(None, answer) if isinstance(answer, api.Refusal) else api.Quote(as_datetime(answer))
 
     def _answer(self, ask: Ask, caller: api.Caller, now_s: float, *, dry_run: bool) -> float | api.Refusal:
@@ -176,7 +179,7 @@ class Core:
         for dataset, holding in change.holdings.items():
             if dataset in self._sites.pinned and site in planner.holdings[dataset]:
                 self._orders.pin(self._catalogue.by_id[dataset].dataset, [site])
-            if dataset in self._sites[site].landed:
+            if dataset in planner.landed[site]:
                 self._requests.landed(dataset, inventory.site, holding, now_s)
         for dataset in sorted(removals := removals - self._sites[site].removals):
             self._catalogue.forget_if_gone(dataset)
@@ -264,10 +267,8 @@ class Core:
 
     def has_reported(self, site: str, dataset: str) -> bool:
         """Whether the site's inventories show the dataset. `publish` takes that on trust, so ask this first."""
-        state = self._sites[self._number[site]]
-        return (
-            dataset in state.landed or dataset in state.loose or dataset in state.unknown or dataset in state.removals
-        )
+        state, landed = self._sites[self._number[site]], self.planner.landed[self._number[site]]
+        return any(dataset in each for each in (landed, state.loose, state.unknown, state.removals))
 
     def awaits_confirmation(self, change: api.CapacityChange, now_s: float) -> bool:
         """Whether the movers may still be sending faster than a change that was applied allows."""

@@ -2,10 +2,12 @@
 
 from collections import defaultdict
 from collections.abc import Iterable
+from itertools import chain
 from operator import attrgetter
 
 from duecast.controller.state_machine.capacity import Capacity
 from duecast.controller.state_machine.sites import Sites
+from duecast.model.chunks import Chunks, runs, span
 from duecast.model.dataset import Dataset
 from duecast.model.orders import Duty, Fetch, Orders, Pull
 from duecast.planner.backfill.fetches import Fill
@@ -152,7 +154,24 @@ class OrderBook:
     def _fetches_on(self, link: int) -> tuple[Fetch, ...]:
         if link not in self._fetches:
             duties = self._duties[self._backbone.heads[link]]
-            fetches = [fetch for listed in self._booked[link].values() for fetch in listed]
+            fetches = _merged(self._booked[link].values())
             fetches += [fetch for fetch in self.fill.fetches.get(link, ()) if fetch.dataset in duties]
             self._fetches[link] = tuple(sorted(fetches, key=attrgetter("round")))  # stable, so booked ones stay first
         return self._fetches[link]
+
+
+def _merged(lists: Iterable[list[Fetch]]) -> list[Fetch]:
+    """The booked fetches of several promises on one link. What promises of one dataset share is listed once."""
+    by_dataset: defaultdict[str, list[list[Fetch]]] = defaultdict(list)
+    for listed in lists:
+        by_dataset[listed[0].dataset].append(listed)
+    fetches: list[Fetch] = []
+    for dataset, shared in by_dataset.items():
+        if len(shared) == 1:
+            fetches += shared[0]
+            continue
+        by_round: defaultdict[int, Chunks] = defaultdict(int)
+        for fetch in chain(*shared):
+            by_round[fetch.round] |= span(fetch.first, fetch.end)
+        fetches += [Fetch(dataset, *run, round_, True) for round_, chunks in by_round.items() for run in runs(chunks)]
+    return fetches

@@ -19,7 +19,18 @@ from duecast.model.protocol import RECOVERY_KEY
 from duecast.model.settings import Settings
 from duecast.model.units import format_size
 from duecast.planner.graph.backbone import Backbone
-from duecast.planner.timetable.plans import LINK, ROUND, Plan, Promise
+from duecast.planner.kernel import Ints
+from duecast.planner.timetable.plans import (
+    END_STEP,
+    FIRST_STEP,
+    LINK,
+    NO_WORK,
+    ROUND,
+    SITE,
+    STEPS_PER_ROUND,
+    Plan,
+    Promise,
+)
 
 FORMAT = 1
 MAX_EVENTS = 100_000
@@ -154,6 +165,9 @@ class PlanRecord(Struct, frozen=True):
     end_round: int
     round_s: float | None = None
     """The length of the rounds that it counts in. Earlier versions saved that once, in the `ClusterRecord`."""
+    sites: list[str] = []
+    work: bytes = b""
+    """Columns of 32-bit numbers: position in `sites`, task, first and end step counted from `end_round`, and share."""
 
 
 def plan_record(promise: Promise, backbone: Backbone, round_s: float) -> PlanRecord:
@@ -162,14 +176,35 @@ def plan_record(promise: Promise, backbone: Backbone, round_s: float) -> PlanRec
     origin = int(plan.first_round) if links else 0
     rows[:, LINK], rows[:, ROUND] = np.searchsorted(links, rows[:, LINK]), rows[:, ROUND] - origin
     served, ends = [backbone.names[site] for site in sorted(plan.served)], [backbone.ends[link] for link in links]
-    return PlanRecord(ends, origin, rows.T.astype("<i4").tobytes(), served, promise.end_round, round_s)
+    record = PlanRecord(ends, origin, rows.T.astype("<i4").tobytes(), served, promise.end_round, round_s)
+    return _with_work(record, plan.work, backbone) if len(plan.work) else record
+
+
+def _with_work(record: PlanRecord, work: Ints, backbone: Backbone) -> PlanRecord:
+    rows = work.copy()
+    sites, rows[:, SITE] = np.unique(work[:, SITE], return_inverse=True)
+    rows[:, FIRST_STEP : END_STEP + 1] -= record.end_round * STEPS_PER_ROUND
+    names = [backbone.names[site] for site in sites.tolist()]
+    return msgspec.structs.replace(record, sites=names, work=rows.T.astype("<i4").tobytes())
+
+
+def _work_from(record: PlanRecord, backbone: Backbone) -> Ints:
+    """Work at a site that has left the cluster file is dropped."""
+    if not record.work:
+        return NO_WORK
+    rows = np.ascontiguousarray(np.frombuffer(record.work, "<i4").reshape(5, -1).T, np.int64)
+    rows[:, SITE] = np.array([backbone.site.get(name, -1) for name in record.sites], np.int64)[rows[:, SITE]]
+    rows[:, FIRST_STEP : END_STEP + 1] += record.end_round * STEPS_PER_ROUND
+    known: Ints = rows[rows[:, SITE] >= 0]
+    return known
 
 
 def plan_from(record: PlanRecord, backbone: Backbone) -> Plan:
     rows = np.ascontiguousarray(np.frombuffer(record.bookings, "<i4").reshape(4, -1).T, np.int64)
     rows[:, LINK] = np.array([backbone.link[ends] for ends in record.links], np.int64)[rows[:, LINK]]
     rows[:, ROUND] += record.origin
-    return Plan(rows, frozenset(backbone.site[name] for name in record.served if name in backbone.site))
+    served = frozenset(backbone.site[name] for name in record.served if name in backbone.site)
+    return Plan(rows, served, _work_from(record, backbone))
 
 
 def saved_in(saved: Mapping[str, bytes], table: Table, kind: type[_T]) -> Iterator[tuple[str, _T]]:

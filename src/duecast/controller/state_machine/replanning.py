@@ -7,7 +7,7 @@ from duecast.controller.state_machine.capacity import Capacity
 from duecast.controller.state_machine.order_book import OrderBook
 from duecast.controller.state_machine.requests import Requests
 from duecast.controller.state_machine.sites import Sites
-from duecast.planner.backfill.fetches import fill
+from duecast.planner.backfill.fetches import claim_space, fill
 from duecast.planner.backfill.spreading import is_quiet
 from duecast.planner.repair.improving import improve
 from duecast.planner.repair.replan import find_damaged, is_hopeless, release, repair, still_promised
@@ -86,12 +86,12 @@ class Replanner:
         self._faults_repaired = faults
         if not self.repairing:
             self.repairing_since_s, self._depleted = math.inf, set()
-        if problem := totals_problem(planner.timetable, planner.promises.values()):
+        if problem := totals_problem(planner.timetable, planner.site_time, planner.settings, planner.promises.values()):
             raise AssertionError(problem)
         yield
         # One round past the slot, so that links stay busy while the next replan runs.
         ahead = yield from fill(planner, (planner.now_round // rounds + 1) * rounds + 1, orders.fill.packing)
-        planner.spread_bytes[:] = [ahead.spread_bytes[site] for site in range(len(planner.spread_bytes))]
+        claim_space(planner, ahead)
         orders.reach_round = planner.now_round + planner.settings.ahead_slots * rounds
         near = [promise for promise in planner.promises.values() if promise.plan.first_round < orders.reach_round]
         for promise in still_promised(planner, near):

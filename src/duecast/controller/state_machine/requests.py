@@ -201,7 +201,6 @@ class Requests:
     def _owe(self, record: RequestRecord, site: str, copies: int) -> None:
         """The request is owed one copy more at this site, or one less."""
         self.owed_bytes[record.caller.tenant] += copies * record.dataset.size_bytes
-        self._sites.reserve_for_unpacking(self._number[site], copies * record.dataset.packed_bytes)
         waiting = (
             each
             for each in self.active[record.dataset.id]

@@ -14,6 +14,7 @@ from duecast.model.api import SiteView
 from duecast.model.causes import ChunksLost, Failure, Loss, MoverRestarted, SiteDown, SourceChanged
 from duecast.model.chunks import Chunks, from_runs, runs
 from duecast.model.orders import MOST_TROUBLES, Holding, Inventory, MoverState
+from duecast.model.resources import Space
 from duecast.model.topology import Site
 from duecast.planner.state import Planner
 
@@ -57,7 +58,6 @@ class SiteState:
     """The orders that it obeyed when it first reported to this leader, which are the last of any earlier leader."""
     movers: tuple[MoverState, ...] = ()
     datasets: set[str] = field(default_factory=set)
-    landed: set[str] = field(default_factory=set)
     loose: dict[str, Chunks] = field(default_factory=dict)
     """What it holds that nothing pins. It may be deleting those at this moment, so no plan may rely on them."""
     unknown: dict[str, Holding] = field(default_factory=dict)
@@ -69,8 +69,6 @@ class SiteState:
     """The latest of each kind."""
     changed_originals: frozenset[str] = frozenset()
     """The datasets whose published files are no longer what they were."""
-    unpacking_bytes: int = 0
-    """Space that landing its promised datasets will take."""
 
     @property
     def has_reported(self) -> bool:
@@ -153,7 +151,7 @@ class Sites:
         state.free_bytes, state.clock_offset_s = inventory.free_bytes, inventory.clock_s - now_s
         state.movers = inventory.movers
         self._heard_any_s = now_s
-        self.reserve_for_unpacking(site, 0)
+        self._planner.set_resources(site, inventory)
         if site in self.awaited:
             self.awaited.remove(site)
             self._arrived_s = now_s
@@ -265,36 +263,25 @@ class Sites:
         elif chunks and not landed and not (dataset.id in self.pinned and state.obeying >= self.pinned[dataset.id]):
             state.loose[dataset.id], chunks = chunks, 0
         before = self._planner.holdings[dataset.id].get(site, 0)
-        self.assume(site, dataset.id, chunks)
-        (state.landed.add if landed and chunks else state.landed.discard)(dataset.id)
+        self.assume(site, dataset.id, chunks, landed=landed, allocated=holding.allocated if holding.runs else None)
         return before & ~chunks if dataset.id in self.pinned else 0
 
     def unpin(self, dataset: str) -> None:
         del self.pinned[dataset]
         for site, chunks in list(self._planner.holdings[dataset].items()):
             state = self._states[site]
-            if dataset not in state.landed and state.has_reported:
+            if dataset not in self._planner.landed[site] and state.has_reported:
                 state.loose[dataset] = chunks
                 self.assume(site, dataset, 0)
 
-    def assume(self, site: int, dataset: str, chunks: int) -> None:
-        """Take these to be the chunks that the site holds, until it says otherwise."""
-        holdings = self._planner.holdings[dataset]
-        if holdings.get(site, 0) != chunks:
+    def assume(
+        self, site: int, dataset: str, chunks: int, *, landed: bool = False, allocated: Space | None = None
+    ) -> None:
+        """Take this to be what the site holds, until it says otherwise."""
+        if self._planner.holdings[dataset].get(site, 0) != chunks:
             self.stale_datasets.add(dataset)
-        if chunks:
-            holdings[site] = chunks
-            self._states[site].datasets.add(dataset)
-        else:
-            holdings.pop(site, None)
-            self._states[site].datasets.discard(dataset)
-            self._states[site].landed.discard(dataset)
-
-    def reserve_for_unpacking(self, site: int, size_bytes: int) -> None:
-        state = self._states[site]
-        state.unpacking_bytes += size_bytes
-        if state.free_bytes is not None:
-            self._planner.space_bytes[site] = state.free_bytes - state.unpacking_bytes
+        self._planner.hold(site, dataset, chunks, landed=landed, allocated=allocated)
+        (self._states[site].datasets.add if chunks else self._states[site].datasets.discard)(dataset)
 
     def is_current(self, site: int) -> bool:
         """Whether the planner knows all that it holds: it has not fallen quiet, nor just restarted."""

@@ -3,11 +3,10 @@
 import math
 
 from duecast.model.api import Terms
-from duecast.model.dataset import Dataset
 from duecast.model.errors import Invalid
+from duecast.model.settings import Settings
 from duecast.model.topology import Topology
 from duecast.model.units import format_time
-from duecast.planner.state import Planner
 
 
 def check_source(topology: Topology, name: str, field: str) -> None:
@@ -47,24 +46,12 @@ def deadline_in(terms: Terms, now_s: float) -> float | None:
     return deadline_s
 
 
-class Finish:
-    """From the end of the bookings to the promise: time to land the files, and a spare round."""
+def end_round_for(deadline_s: float, settings: Settings) -> int:
+    """Bookings end a spare round before the promise. The first half of that round is open to landings."""
+    return settings.round_at(deadline_s) - 1
 
-    def __init__(self, planner: Planner, dataset: Dataset, destinations: frozenset[int]) -> None:
-        self._settings, backbone = planner.settings, planner.backbone
-        disk_bps = min(
-            backbone.disk_bps.get(site) or sum(backbone.nominal_bps[link] for link in backbone.links_into[site])
-            for site in destinations
-        )
-        landing_s = dataset.files / self._settings.files_per_s + dataset.packed_bytes * 8 / disk_bps
-        uploads = (backbone.uploads[site] for site in destinations if site in backbone.uploads)
-        landing_s += max((upload.landing_s(dataset.size_bytes, dataset.files) for upload in uploads), default=0.0)
-        self._lag_s = landing_s + self._settings.round_s
 
-    def end_round(self, deadline_s: float) -> int:
-        return self._settings.round_at(deadline_s - self._lag_s)
-
-    def promised_s(self, end_round: int) -> float:
-        """Rounded up to a time that reads well, and that `end_round` maps back."""
-        per_s = 1 if self._settings.round_s > 2 else 1000
-        return math.ceil((end_round * self._settings.round_s + self._lag_s) * per_s + 0.01) / per_s
+def promised_s_for(end_round: int, settings: Settings) -> float:
+    """Rounded up to a time that reads well, and that `end_round_for` maps back."""
+    per_s = 1 if settings.round_s > 2 else 1000
+    return math.ceil((end_round + 1) * settings.round_s * per_s + 0.01) / per_s

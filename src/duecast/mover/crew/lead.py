@@ -12,9 +12,9 @@ from aiohttp import WSMsgType, web
 
 from duecast.config import MAX_MOVERS, Cluster
 from duecast.model.chunks import from_runs
+from duecast.model.dataset import NAME_PATTERN
 from duecast.model.errors import Invalid
 from duecast.model.orders import Orders
-from duecast.model.topology import NAME_PATTERN
 from duecast.mover import protocol
 from duecast.mover.core.crew.lead import LeadCore, Member
 from duecast.mover.core.crew.messages import TO_LEAD, Changed, Grant, Hash, Hashed, Relayed, Report, Suspect, ToLead

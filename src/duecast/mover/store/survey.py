@@ -14,10 +14,10 @@ import msgspec
 from blake3 import blake3
 
 from duecast.model.api import Symlinks
-from duecast.model.dataset import chunk_bytes_for
+from duecast.model.dataset import MAX_SEGMENTS, SEGMENT_BYTES, chunk_bytes_for
 from duecast.model.errors import Conflict, Invalid
 from duecast.mover.listing import MAX_DEPTH, Entry, Kind, kept_mode
-from duecast.mover.manifest import HASH_BYTES, MAX_SEGMENTS, Manifest
+from duecast.mover.manifest import HASH_BYTES, Manifest
 from duecast.mover.scheduler import give_way
 from duecast.mover.store.files import FILE, FOLDER, descend, opened, sync_filesystem
 from duecast.mover.store.index import Names
@@ -30,8 +30,6 @@ MAX_FOLLOWED_FOLDERS = 1 << 16
 """Links to folders that themselves have such links can multiply a small tree without end."""
 FEW_FILES = 64
 """Up to this many are synced one by one. For more, one sync of the whole file system is far quicker."""
-SEGMENT_BYTES = 1 << 18
-"""A file of this size or more is written once, in place. Smaller ones are packed, and written again on landing."""
 
 
 class Hasher:

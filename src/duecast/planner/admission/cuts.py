@@ -11,11 +11,11 @@ from typing import NamedTuple
 
 import numpy as np
 
-from duecast.model.chunks import Chunks, span
+from duecast.model.chunks import Chunks
 from duecast.planner.graph.flows import short_site, smallest_cuts
 from duecast.planner.kernel import Ints
 from duecast.planner.state import Planner
-from duecast.planner.timetable.plans import Holdings, Promise
+from duecast.planner.timetable.plans import Holdings, Promise, after_arrival
 from duecast.planner.timetable.table import Window, free_bytes, spare_bytes
 
 MOST_CUTS, LAYERS = 6, 3
@@ -72,9 +72,7 @@ def secured(planner: Planner, promise: Promise) -> Holdings:
     """What each site holds, or is booked to get in a round that can no longer be changed."""
     holdings = planner.holdings[promise.dataset.id]
     if promise.plan.first_round < planner.first_round:
-        holdings, heads = dict(holdings), planner.backbone.heads
-        for link, _, first, end in promise.plan.until(planner.first_round).tolist():
-            holdings[heads[link]] = holdings.get(heads[link], 0) | span(first, end)
+        return after_arrival(holdings, planner.backbone.heads, promise.plan.until(planner.first_round))
     return holdings
 
 

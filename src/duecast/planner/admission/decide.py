@@ -10,7 +10,7 @@ from duecast.planner.admission.policies import objection
 from duecast.planner.admission.reroute import book_making_room
 from duecast.planner.routing.router import QUICK, ROUGH, THOROUGH, Effort
 from duecast.planner.state import Planner
-from duecast.planner.timetable.plans import NO_BOOKINGS, NO_PLAN, Plan, Promise
+from duecast.planner.timetable.plans import NO_PLAN, Plan, Promise
 from duecast.planner.timetable.table import Limit
 
 FEW_PROMISES = 200
@@ -62,12 +62,11 @@ def _admit(planner: Planner, promise: Promise, offered: Plan | None, *, dry_run:
     with planner.draft() as draft:
         if offered and planner.still_fits(promise, offered):
             planner.set_plan(promise, offered)
-        elif proof := prove(planner, promise):
+        elif not planner.siblings(promise) and (proof := prove(planner, promise)):
             return Verdict(fits=False, proof=proof)
-        else:
-            planner.set_plan(promise, Plan(NO_BOOKINGS, promise.destinations))
-            if not _search(planner, promise, dry_run=dry_run):
-                return Verdict(fits=False)
+        elif planner.serve(promise, promise.destinations) or not _search(planner, promise, dry_run=dry_run):
+            planner.set_plan(promise, NO_PLAN)  # cuts know nothing of shared bookings, so here they come last
+            return Verdict(fits=False, proof=prove(planner, promise) if planner.siblings(promise) else None)
         verdict = Verdict(fits=True, objection=objection(planner, promise))
         if dry_run or not verdict:
             return verdict
@@ -85,6 +84,10 @@ def _search(planner: Planner, promise: Promise, *, dry_run: bool) -> bool:
     """
     if planner.book(promise, promise.dataset.whole, planner.router(promise, QUICK)):
         return True
+    # An offer may have rested on moving the dataset's other plans, which a search like its own will do again.
+    for effort in (OFFER.effort, ASAP.effort) if planner.siblings(promise) else ():
+        if planner.book(promise, promise.dataset.whole, planner.router(promise, effort)):
+            return True
     limit = _limit_for(planner, promise)
     if limit > Limit.BOOKABLE and planner.book(promise, promise.dataset.whole, planner.router(promise, QUICK, limit)):
         return True
@@ -138,7 +141,8 @@ def earliest(planner: Planner, promise: Promise, last_round: int, care: Care) ->
 def most_destinations(planner: Planner, promise: Promise, care: Care) -> Promise | None:
     """The promise with a plan for as many of its destinations as can be found. Books nothing."""
     cuts = narrow_cuts(planner, promise, planner.window(promise.end_round), promise.dataset.whole)
-    destinations = promise.destinations.difference(*(cut.inside for cut in cuts if cut.nearest))
+    closed = () if planner.siblings(promise) else (cut.inside for cut in cuts if cut.nearest)
+    destinations = promise.destinations.difference(*closed)
     with planner.at_most(2 * care.work):
         for _ in range(MOST_TRIES):
             if not destinations:
@@ -159,14 +163,15 @@ def _planned(planner: Planner, promise: Promise, care: Care) -> tuple[Promise | 
     """A copy of the promise with a plan. Or None, and the destinations that were in the way."""
     promise.plan, router = NO_PLAN, planner.router(promise, care.effort, delay=care.delay)
     with planner.draft():
-        planner.set_plan(promise, Plan(NO_BOOKINGS, promise.destinations))
+        if busy := planner.serve(promise, promise.destinations):
+            return None, busy
         return replace(promise) if planner.book(promise, promise.dataset.whole, router) else None, router.stranded
 
 
 def _cut_bound(planner: Planner, promise: Promise, last_round: int) -> int:
     """No plan can end before the narrowest cuts have had room for the whole dataset."""
     timetable, end_round = planner.timetable, max(promise.end_round, planner.first_round + 1)
-    for _ in range(MOST_TRIES):
+    for _ in range(0 if planner.siblings(promise) else MOST_TRIES):
         window = planner.window(end_round)
         cuts = narrow_cuts(planner, promise, window, promise.dataset.whole)
         if not cuts:

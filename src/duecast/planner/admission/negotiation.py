@@ -14,7 +14,7 @@ from duecast.planner.graph.steiner import Graph
 from duecast.planner.kernel import Ints
 from duecast.planner.state import Planner
 from duecast.planner.timetable.limits import UNLIMITED
-from duecast.planner.timetable.plans import ROUND, Plan, Promise, as_flags, in_order
+from duecast.planner.timetable.plans import ROUND, Promise, as_flags, in_order
 from duecast.planner.timetable.reconcile import Sifted
 from duecast.planner.timetable.table import Limit, Window
 
@@ -35,22 +35,26 @@ def negotiate(planner: Planner, promise: Promise, limit: Limit) -> bool:
     group = [promise, *islice((other for other in others if not other.given_up), MOST_BIDDERS)]
     sifted = {each: planner.sift(each, each.plan.bookings, each.plan.served) for each in group}
     group = [each for each in group if each is promise or not sifted[each].lacking]
-    planner.set_plan(promise, Plan(sifted[promise].bookings, promise.plan.served))
+    planner.set_plan(promise, promise.plan.rerouted(sifted[promise].bookings))
     window = planner.window(max(each.end_round for each in group), limit)
     parts = [_lots(planner, each, sifted[each], number) for number, each in enumerate(group)]
     lots = Lots(*(np.concatenate(column) for column in zip(*parts, strict=True)))
     if not settle(planner.backbone.graph, _market(window), _bidders(planner, group), lots, MOST_WORK):
         return False
-    least_room_bytes = np.minimum(0, planner.room_bytes())
+    least_room_bytes = np.minimum(0, planner.disks.room())
     for number, (each, before) in enumerate(zip(group, parts, strict=True)):
         if not np.array_equal(via := lots.via[lots.bidder == number], before.via):
             running = sifted[each].bookings[sifted[each].bookings[:, ROUND] < window.first]
             bookings = in_order([running, _bookings(planner.backbone.graph, via, window.first)])
-            planner.set_plan(each, Plan(planner.sift(each, bookings, each.plan.served).bookings, each.plan.served))
-    return bool((planner.room_bytes() >= least_room_bytes).all())  # several may have chosen the same relay
+            planner.set_plan(each, each.plan.rerouted(planner.sift(each, bookings, each.plan.served).bookings))
+    return bool((planner.disks.room() >= least_room_bytes).all())  # several may have chosen the same relay
 
 
 def _is_small(planner: Planner, promise: Promise) -> bool:
+    if planner.siblings(promise) or any(
+        promise.arrival_round(site) < promise.end_round for site in promise.plan.served
+    ):
+        return False
     search = (promise.end_round - planner.first_round) * planner.timetable.links * (1 + len(promise.plan.served))
     chunk_sites = promise.dataset.chunks * len(planner.backbone.names)
     return 0 < search * FEWEST_SEARCHES <= MOST_WORK and chunk_sites * FEWEST_PASSES <= MOST_WORK

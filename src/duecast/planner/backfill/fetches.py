@@ -42,8 +42,6 @@ class Fill:
     """For each dataset, the chunks that each link is to carry in those rounds."""
     relays: defaultdict[str, set[int]] = field(default_factory=lambda: defaultdict(set))
     """For each dataset, the sites that help to spread it, or to serve a destination that was given up."""
-    spread_bytes: Counter[int] = field(default_factory=Counter)
-    """What each site may be sent only to pass it on. No booking holds the space for that."""
     packing: Packing | None = None
 
 
@@ -76,6 +74,19 @@ def fill(planner: Planner, end_round: int, last_packing: Packing | None = None) 
     yield from filler.pack(last_packing)
     filler.let_go()
     return filler.fill
+
+
+def claim_space(planner: Planner, fill: Fill) -> None:
+    """Claim space for the backfill that is about to be ordered, and leave out what some site has no room for."""
+    if not planner.disks.are_limited:
+        return
+    heads, wanted = planner.backbone.heads, defaultdict[str, Counter[int]](Counter)
+    for link, fetches in fill.fetches.items():
+        for fetch in fetches:
+            wanted[fetch.dataset][heads[link]] |= span(fetch.first, fetch.end)
+    if refused := planner.disks.claim_backfill(wanted):
+        for link, fetches in fill.fetches.items():
+            fetches[:] = [fetch for fetch in fetches if (fetch.dataset, heads[link]) not in refused]
 
 
 class _Filler:
@@ -118,7 +129,6 @@ class _Filler:
         flow.routes = flow.routes | {link: dataset.whole for link in links if link in flow.routes}
         for site in {self._backbone.heads[link] for link in links} - flow.promise.plan.served:
             self.fill.relays[dataset.id].add(site)
-            self.fill.spread_bytes[site] += dataset.bytes_in(dataset.whole & ~flow.held.get(site, 0))
 
     def fill_round(self, round_: int) -> Generator[None, None, None]:
         timetable = self._planner.timetable
@@ -217,7 +227,7 @@ def late_routes(planner: Planner, promise: Promise) -> list[tuple[int, Chunks]]:
     for site in late:
         missing |= promise.dataset.whole & ~holdings.get(site, 0)
     capacity = timetable.capacity[: timetable.links, planner.first_round - timetable.origin]
-    closed = planner.short_of_space(promise.dataset) & ~backbone.mask(late) | backbone.mask(planner.down)
+    closed = planner.disks.too_small_to_relay(promise.dataset) & ~backbone.mask(late) | backbone.mask(planner.down)
     usable = (capacity > 0) & ~closed[backbone.graph.head] & ~backbone.mask(planner.down)[backbone.graph.tail]
     prices = np.where(usable, planner.prices.scarcity * capacity.max() / np.maximum(capacity, 1), np.inf)
     routes: list[tuple[int, Chunks]] = []

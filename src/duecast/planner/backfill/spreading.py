@@ -9,6 +9,7 @@ from collections.abc import Iterable, Mapping
 
 from duecast.model.chunks import Chunks, lowest, span
 from duecast.planner.state import Planner
+from duecast.planner.timetable.disks import BYTES
 from duecast.planner.timetable.plans import Promise
 
 FEW_PROMISES = 12
@@ -27,8 +28,10 @@ def spreading_links(planner: Planner, promise: Promise) -> list[int]:
     if not is_quiet(planner) or 2 * len(promise.destinations) <= len(backbone.names):
         return []
     capacity = planner.timetable.capacity[:, planner.first_round - planner.timetable.origin].tolist()
-    room_bytes = planner.room_bytes() + planner.spread_bytes  # what was set aside is being worked out afresh
-    roomy = room_bytes >= 2 * sum(each.dataset.size_bytes for each in planner.promises.values())
+    own_bytes = [planner.disks.claim(site, promise.dataset.id).size_bytes for site in range(len(backbone.names))]
+    roomy = planner.disks.room()[:, BYTES] + own_bytes >= 2 * sum(
+        each.dataset.size_bytes for each in planner.promises.values()
+    )
     links: list[int] = []
     for site, into in enumerate(backbone.links_into):
         welcome = roomy[site] or site in promise.plan.served

@@ -14,7 +14,6 @@ class Backbone:
         self.ends = [ends for link in topology.links for ends in ((link.a, link.b), (link.b, link.a))]
         self.link = {ends: number for number, ends in enumerate(self.ends)}
         self.nominal_bps = [link.rate_bps for link in topology.links for _ in range(2)]
-        self.uploads = {number: site.upload for number, site in enumerate(topology.sites) if site.upload}
         self.disk_bps = {number: site.disk_bps for number, site in enumerate(topology.sites) if site.disk_bps}
         self.tails = [self.site[tail] for tail, _ in self.ends]
         self.heads = [self.site[head] for _, head in self.ends]

@@ -24,10 +24,10 @@ import numpy as np
 from duecast.planner.admission.decide import fewer
 from duecast.planner.admission.reroute import book_making_room
 from duecast.planner.budget import Ration
-from duecast.planner.kernel import Bools
+from duecast.planner.kernel import Bools, Ints
 from duecast.planner.routing.router import THOROUGH
 from duecast.planner.state import Planner
-from duecast.planner.timetable.plans import END, FIRST, LINK, ROUND, Plan, Promise, chunks_of
+from duecast.planner.timetable.plans import END, FIRST, LINK, ROUND, SITE, TASK, Plan, Promise, Task, chunks_of
 from duecast.planner.timetable.table import Limit, overbooked, overbooked_rows
 
 GRACE_ROUNDS = 1
@@ -54,11 +54,26 @@ def release(planner: Planner, datasets: set[str]) -> Iterator[None]:
     for promise in still_promised(planner, stale):
         bookings, wanted = promise.plan.bookings, promise.plan.served & promise.destinations
         sifted = planner.sift(promise, bookings[bookings[:, ROUND] >= graced], wanted)
-        if wanted - sifted.short != promise.plan.served or not np.array_equal(sifted.bookings, bookings):
+        work = _work_left(planner, promise, sifted.bookings)
+        changed = work is not promise.plan.work or not np.array_equal(sifted.bookings, bookings)
+        if changed or wanted - sifted.short != promise.plan.served:
             with planner.draft() as draft:
-                planner.set_plan(promise, Plan(sifted.bookings, wanted - sifted.short))
+                planner.set_plan(promise, Plan(sifted.bookings, wanted - sifted.short, work))
                 planner.keep(draft, Limit.CAPACITY)
         yield
+
+
+def _work_left(planner: Planner, promise: Promise, bookings: Ints) -> Ints:
+    """A landing stands until its destination is complete, and a sender's time for as long as it has a booking."""
+    work, backbone = promise.plan.work, planner.backbone
+    if not len(work):
+        return work
+    needed = backbone.mask(promise.destinations)
+    needed[backbone.graph.tail[bookings[:, LINK]]] = True
+    done = ~np.where(
+        work[:, TASK] == Task.LAND, backbone.mask(promise.destinations)[work[:, SITE]], needed[work[:, SITE]]
+    )
+    return work[~done] if done.any() else work
 
 
 def repair(planner: Planner, *, after_fault: bool) -> Iterator[None]:
@@ -133,8 +148,11 @@ def try_to_mend(planner: Planner, promise: Promise, wanted: frozenset[int], mean
 def _mend(planner: Planner, promise: Promise, wanted: frozenset[int], means: Means) -> frozenset[int] | None:
     """Replace what is broken, to serve `wanted`. If it cannot, it changes nothing and returns who was in the way."""
     with planner.draft() as draft:
-        broken = chunks_of(promise.plan.bookings[_hit(planner, promise, means)])
-        planner.set_plan(promise, Plan(promise.plan.bookings, wanted))
+        if busy := planner.serve(promise, wanted, later=means.limit == Limit.CAPACITY):
+            return busy
+        broken = chunks_of(
+            promise.plan.bookings[_hit(planner, promise, means) | planner.too_late(promise, promise.plan.bookings)]
+        )
         # Its own other chunks are the first to make room.
         chunks = planner.unbook(promise, promise.dataset.whole if means.making_room else broken)
         router = planner.router(promise, THOROUGH, means.limit, hopeful=means.hopeful)
@@ -166,7 +184,7 @@ def _salvage(planner: Planner, promise: Promise) -> Iterator[None]:
             return
         doubtful = fewer(doubtful, stranded & doubtful)
     with planner.draft() as draft:
-        planner.set_plan(promise, Plan(planner.sift(promise, unhurt, safe).bookings, safe))
+        planner.set_plan(promise, promise.plan.rerouted(planner.sift(promise, unhurt, safe).bookings, safe))
         planner.keep(draft, Limit.CAPACITY)
 
 

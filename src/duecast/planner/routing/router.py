@@ -5,6 +5,7 @@ Prices alone do not see that a cut is about to run out, and the first stripes ma
 comes close starts again, with finer stripes and a toll on the links that stopped it.
 """
 
+from collections.abc import Mapping
 from dataclasses import dataclass
 from typing import NamedTuple
 
@@ -58,6 +59,8 @@ class Demand:
     chunk_bytes: int
     wanted: frozenset[int]
     holdings: Holdings
+    arrival_rounds: Mapping[int, int]
+    """For each wanted site, the round before which they must be there."""
 
 
 class Router:
@@ -74,7 +77,7 @@ class Router:
         allowance: Allowance,
     ) -> None:
         """`tolls` multiplies each link's price. Infinity closes the link."""
-        self._backbone, self._timetable, self._window, self._tolls = backbone, timetable, window, tolls
+        self._backbone, self._timetable, self.window, self.tolls = backbone, timetable, window, tolls
         self._prices, self._effort, self._allowance = prices, effort, allowance
         self.trees = self.placed = 0
         """The trees that it has searched for, and the chunks that its last attempt placed."""
@@ -89,8 +92,9 @@ class Router:
             for chunks, holders in by_holders(demand.chunks, demand.holdings)
             if (wanted := demand.wanted - holders)
         ]
-        free = free_bytes(self._window, np.arange(self._timetable.links), demand.chunk_bytes)
-        free[np.isinf(self._tolls)] = 0
+        self._set_ends(demand.arrival_rounds)
+        free = self._free_on(np.arange(self._timetable.links))
+        free[np.isinf(self.tolls)] = 0
         for attempt in range(self._effort.attempts):
             self._found: list[Ints] = []
             self._free, self._stripes, self.placed = free.copy(), self._effort.stripes << attempt, 0
@@ -103,8 +107,29 @@ class Router:
             far_off = self.placed < (CLOSE * demand.chunks.bit_count() if attempt else 1)
             if far_off or not self._allowance.lasts or self.trees > 2 * self._effort.trees:
                 break
-            self._tolls[self.in_the_way] *= TOLL
+            self.tolls[self.in_the_way] *= TOLL
         return None
+
+    def _set_ends(self, arrival_rounds: Mapping[int, int]) -> None:
+        """The search ends with the last arrival. Links into a site that needs longer to land close before that."""
+        first = self.window.first
+        end = max(first, max(arrival_rounds.values(), default=first))
+        self._window, self._ends = self.window._replace(end=end), np.full(self._timetable.links, end)
+        for site, round_ in arrival_rounds.items():
+            if round_ < end:
+                self._ends[self._backbone.links_into[site]] = max(first, round_)
+
+    def _free_on(self, links: Ints) -> Ints:
+        free, ends = free_bytes(self._window, links, self._chunk_bytes), self._ends[links]
+        for end in set(ends[ends < self._window.end].tolist()):
+            free[ends == end] = free_bytes(self._window._replace(end=end), links[ends == end], self._chunk_bytes)
+        return free
+
+    def _room_on(self, tree: Ints) -> Ints:
+        room = room_on(self._window, tree, self._chunk_bytes)
+        for index in np.flatnonzero(self._ends[tree] < self._window.end):
+            room[index, self._ends[tree[index]] - self._window.first :] = 0
+        return room
 
     def _route_group(self, group: Chunks, sources: frozenset[int], sinks: frozenset[int]) -> bool:
         """The first stripes get the latest rounds, so they take the last chunks: chunks then travel in order."""
@@ -121,7 +146,7 @@ class Router:
             )
             if not len(tree):
                 return False
-            room, parents = room_on(self._window, tree, self._chunk_bytes), parents_in(graph, tree)
+            room, parents = self._room_on(tree), parents_in(graph, tree)
             most, narrowest = carry(room, parents)
             if count := min(left, most, max(smallest, int(most // self._effort.bite))):
                 self._book(
@@ -150,7 +175,7 @@ class Router:
 
     def _cheapest_tree(self, holders: Bools, wanted: Bools, detours: Floats, *, shallow: bool) -> Ints:
         graph, rounds = self._backbone.graph, self._window.end - self._window.first
-        prices = _prices(self._free, self._tolls, detours, self._prices.steepness)
+        prices = _prices(self._free, self.tolls, detours, self._prices.steepness)
         hops = hops_from(graph, prices, holders)
         least = int(hops[wanted].max())
         if least > rounds or not self._allowance.lasts:
@@ -164,7 +189,7 @@ class Router:
     def _book(self, tree: Ints, bookings: Ints) -> None:
         self._found.append(bookings)
         self._timetable.add(bookings, self._chunk_bytes)
-        self._free[tree] = free_bytes(self._window, tree, self._chunk_bytes)
+        self._free[tree] = self._free_on(tree)
 
 
 def by_holders(chunks: Chunks, holdings: Holdings) -> list[tuple[Chunks, frozenset[int]]]:

@@ -59,8 +59,6 @@ class Timetable:
         """For each link, the three rows that it uses."""
         self.rates: list[Rates] = [((0.0, rate_bps),) for rate_bps in backbone.nominal_bps]
         self._disk_bytes = [int(rate_bps / 8 * settings.round_s) for rate_bps in backbone.disk_bps.values()]
-        self.inbound_bytes: Ints = np.zeros(len(backbone.names), np.int64)
-        """For each site, all that is booked to arrive: space that is spoken for."""
         self.stretched_until: Ints = np.zeros(self.links, np.int64)
         """For each link, a round from which nothing has ever been booked beyond `bookable`."""
         self.origin = now_round
@@ -95,7 +93,6 @@ class Timetable:
         """A negative size takes the bookings away. The last chunk of a dataset counts as a whole one."""
         bookable, pattern = self.bookable.table, self._limits.pattern
         _add(self.booked, bookable, pattern, self.rows, self.origin, self.stretched_until, bookings, chunk_bytes)
-        _add_inbound(self.inbound_bytes, self._graph.head, bookings, chunk_bytes)
 
 
 @kernel
@@ -109,12 +106,6 @@ def _add(
                 booked[row, column] += (booking[END] - booking[FIRST]) * chunk_bytes
             if booked[link, column] > bookable[pattern[link], column]:
                 until[link] = max(until[link], booking[ROUND] + 1)
-
-
-@kernel
-def _add_inbound(inbound_bytes: Ints, head: Ints, bookings: Ints, chunk_bytes: int) -> None:
-    for booking in bookings:
-        inbound_bytes[head[booking[LINK]]] += (booking[END] - booking[FIRST]) * chunk_bytes
 
 
 @kernel
