@@ -143,8 +143,15 @@ class Catalogue:
         if dataset.id in self._sites.pinned:
             raise Conflict(f"an active request relies on {dataset.folder}; wait for it, or cancel it")
         # Removing a dataset that has been lost everywhere is how its record is dropped.
-        if state.has_listed_all and not state.holds_any(dataset.id) and self._planner.holdings[dataset.id]:
-            raise NotFound(f"site: {name} has no replica of {dataset.folder}")
+        if state.has_listed_all and not state.holds_any(dataset.id):
+            if self._planner.holdings[dataset.id]:
+                raise NotFound(f"site: {name} has no replica of {dataset.folder}")
+            # Its mover would have nothing to report, so an order to remove it would stand for ever.
+            record.removed = True
+            self._outbox.save("dataset", dataset.id, record)
+            self._outbox.tell(now_s, "replica_removed", dataset.folder, site=name, who=caller.name)
+            self.forget_if_gone(dataset.id)
+            return
         record.removals.append(name)
         record.removed = True
         state.removals.add(dataset.id)
