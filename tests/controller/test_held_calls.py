@@ -1,17 +1,16 @@
 """Which calls a new leader holds back while it waits for a site."""
 
 import asyncio
-from collections.abc import AsyncIterator, Callable, Mapping
+import time
+from collections.abc import AsyncIterator, Callable
 from contextlib import asynccontextmanager
 from types import SimpleNamespace
 from typing import Any
 
 from duecast.controller.api.operations import OPERATIONS, EventFilter, RequestFilter
-from duecast.controller.planning.decider import Decider
-from duecast.controller.replication.commits import Commits
-from duecast.controller.telemetry.metrics import Metrics
 from duecast.model.api import Submission
 from duecast.model.protocol import LINGER_S
+from tests.controller.shell import shell_around
 from tests.controller.state_machine.stage import CALLER, Stage
 
 
@@ -19,24 +18,13 @@ from tests.controller.state_machine.stage import CALLER, Stage
 async def serving(stage: Stage) -> AsyncIterator[Callable[..., asyncio.Task[bytes]]]:
     """The real handlers, queue and commits around the stage's core. Gives a function that starts a call."""
 
-    async def commit(_: Mapping[str, bytes | None]) -> None:
-        pass
-
     def call(name: str, given: object = None, **path: str) -> asyncio.Task[bytes]:
         handle: Any = next(each.handle for each in OPERATIONS if each.name == name)
         asked = SimpleNamespace(token=CALLER, path=path, given=given, same_as=None)
         return tasks.create_task(handle(leadership, asked))
 
-    term: Any = SimpleNamespace(commit=commit, holds=lambda: True)
-    clock: Any = SimpleNamespace(now_s=lambda: stage.now_s)
-    commits = Commits(term, clock, Metrics(), lambda _: None)
-    decider = Decider(clock, commits, Metrics())
-    leadership = SimpleNamespace(decider=decider, commits=commits, clock=clock, cluster=stage, name="leader")
-    async with asyncio.timeout(10), asyncio.TaskGroup() as tasks:
-        loops = [tasks.create_task(each.run(stage.core)) for each in (commits, decider)]
+    async with asyncio.timeout(10), shell_around(stage) as leadership, asyncio.TaskGroup() as tasks:
         yield call
-        for loop in loops:
-            loop.cancel()
 
 
 async def test_no_other_call_waits_for_the_decision_on_an_inherited_yes() -> None:
@@ -57,6 +45,7 @@ async def test_no_other_call_waits_for_the_decision_on_an_inherited_yes() -> Non
 async def test_who_follows_the_events_does_not_wait_behind_the_other_calls_of_its_token() -> None:
     stage = Stage("a-b")
     view, heard = stage.promise("a", "b", 10, 120), len(stage.events)
+    stage.core.requests = lambda *_, **__: time.sleep(0.001)  # type: ignore[method-assign,assignment]
     async with serving(stage) as call:
         for linger_s in 0, LINGER_S:  # the second poll has given up waiting for news when the backlog comes
             poll = call("events", EventFilter(heard, linger=True))

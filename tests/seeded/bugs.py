@@ -87,7 +87,7 @@ BUGS = {
     ).under("declared_loss"),
     "a retry is a new request": Bug(
         Core,
-        "submit",
+        "submit_task",
         lambda real, core, submission, key, *rest: real(core, submission, f"{key}-{next(_KEYS)}", *rest),
         ("one answer each", "a retry never books twice"),
     ),

@@ -1,5 +1,7 @@
 """Imitates the ledger, and a controller's shell (duecast.controller.leadership) around the real Core."""
 
+import math
+import pickle
 from collections.abc import Callable
 from functools import partial
 from typing import Literal, NamedTuple, TypeAlias
@@ -7,9 +9,13 @@ from typing import Literal, NamedTuple, TypeAlias
 from msgspec.structs import replace
 
 from duecast.controller import timing
+from duecast.controller.planning.scheduler import POLL_S
 from duecast.controller.replication.commits import GATHER_S
 from duecast.controller.state_machine import Core, Output
+from duecast.controller.state_machine.tasks import STILL_WAITING, WAIT, OutOfTime, Search, Task, results
+from duecast.model.errors import Unavailable
 from duecast.model.orders import Inventory, Orders
+from duecast.planner.replica import Feed, Replica, difference
 from tests.seeded.checker import Checker
 from tests.seeded.world import CONTROL, Action, End, Process, World
 
@@ -17,10 +23,15 @@ Point: TypeAlias = Literal["in a replan", "before a commit", "after a commit", "
 
 
 class Question(NamedTuple):
-    decide: Callable[[Core, float], object]
+    decide: Callable[[Core, float], Task[object]]
     reply: Callable[[object], None]
-    needs_room: bool
-    asked_s: float
+
+
+class _Call(NamedTuple):
+    task: Task[object]
+    done: Callable[[object], None]
+    deadline_s: float
+    messages: list[object]
 
 
 class Ledger:
@@ -54,10 +65,14 @@ class Leader(Process):
         self.tamper: Callable[[Action], object] = lambda deliver: deliver()
         """What the network does with each inventory and each set of orders."""
         self.lines: dict[str, End] = {}
-        self._questions: list[Question] = []
+        self._feed, self._replica = Feed(self.core.planner), Replica()
+        for part in self._feed.snapshot():
+            self._replica.apply(part)
         self._replies: list[Action] = []
         self._held: list[Action] = []
-        self._stepping = self._committing = self._touched = False
+        self._replanning: Task[None] | None = None
+        self._committing = self._touched = False
+        self._compares = world.rng.random() < 0.3
         self._step_s = world.rng.choice((0.0002, 0.002, 0.01))
         world.tell("leader", f"of term {self.term}")
         checker.took_over(self.core)
@@ -65,8 +80,12 @@ class Leader(Process):
         self.every(world.settings.heartbeat_s, self._beat)
 
     def ask(self, question: Question) -> None:
-        self._questions.append(question)
-        self._look_for_work()
+        def answered(answer: object) -> None:
+            self._replies.append(partial(question.reply, answer))
+            self._look_for_work()
+
+        task = question.decide(self.core, self.world.date_s)
+        self._resume(_Call(task, answered, self.world.now_s + timing.SEARCH_S, []))
 
     def accept(self, end: End) -> None:
         if older := self.lines.get(end.far_machine):
@@ -91,29 +110,53 @@ class Leader(Process):
             end.send(self.world.date_s)
 
     def _look_for_work(self) -> None:
-        if not self._stepping:
-            self._step()
+        if not self._replanning and (task := self.core.replan_task(self.world.date_s)):
+            self._replanning = task
+            self._resume(_Call(task, self._replanned, math.inf, []))
+        self._touch()
 
-    def _step(self) -> None:
-        """Questions slip in between the steps of a replan."""
-        self._answer()
-        self._stepping = self.core.work(self.world.date_s)
+    def _replanned(self, _: object) -> None:
+        self._replanning = None
+        self._look_for_work()
+
+    def _touch(self) -> None:
         self._touched = True
         if not self._committing:
             self._committing = True
             self.after(0.0 if self._replies else GATHER_S, self._commit)
-        if self._stepping:
-            self._reach("in a replan")
-            self.after(self._step_s, self._step)
 
-    def _answer(self) -> None:
-        questions, self._questions = self._questions, []
-        for question in questions:
-            held = question.needs_room and not self.core.takes_newcomers(self.world.date_s)
-            if held and self.world.now_s < question.asked_s + timing.SETTLE_S:
-                self._questions.append(question)
-                continue
-            self._replies.append(partial(question.reply, question.decide(self.core, self.world.date_s)))
+    def _resume(self, call: _Call, message: object = None) -> None:
+        """One turn of a task. Other tasks, inventories and faults come in between its turns."""
+        self.core.advance(self.world.date_s)
+        try:
+            step = call.task.throw(message) if isinstance(message, Exception) else call.task.send(message)
+        except StopIteration as end:
+            call.done(end.value)
+            return
+        self._touch()
+        pause_s = POLL_S if step is WAIT else self._step_s
+        if step is WAIT and self.world.now_s > call.deadline_s:
+            call.task.close()
+            call.done(Unavailable(STILL_WAITING))
+            return
+        if isinstance(step, Search) and not call.messages:
+            pause_s *= self.world.rng.choice((1, 1, 1, 3, 10, 40))
+            call.messages.extend([OutOfTime()] if self.world.now_s + pause_s > call.deadline_s else self._search(step))
+        if call.task is self._replanning:
+            self._reach("in a replan")
+        self.after(pause_s, partial(self._resume, call, call.messages.pop(0) if isinstance(step, Search) else None))
+
+    def _search(self, search: Search[object]) -> list[object]:
+        """As a worker does it: on a replica, and with nothing shared."""
+        if update := self._feed.take():
+            self._replica.apply(update)
+        replica = self._replica.planner
+        replica.advance(self.world.date_s)
+        messages = [pickle.dumps(each) for each in results(pickle.loads(pickle.dumps(search)), replica, bool) if each]
+        if differs := self._compares and difference(self.core.planner, replica):
+            self._checker.require(False, "a replica equals the planner", differs)
+        self._checker.require(not replica.rejected_plans, "plans pass the planner's checker", "see its log")
+        return [pickle.loads(each) for each in messages]
 
     # The shell's one rule: drain, commit, and only then release.
 
@@ -121,7 +164,7 @@ class Leader(Process):
         output, replies = self.core.drain(self.world.date_s), self._replies
         self._replies, self._touched = [], False
         self._checker.require(not self.core.planner.rejected_plans, "plans pass the planner's checker", "see its log")
-        self._checker.drained(output.orders, settled=self.core.settled and not self._stepping)
+        self._checker.drained(output.orders, settled=self.core.settled and not self._replanning)
         if not output.changes:
             self._release(output, replies, saved=self.term == self._ledger.term)
             return

@@ -1,10 +1,12 @@
 """People who publish, ask, cancel and tidy up, through a client that asks again until it has an answer."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Generator
+from contextlib import closing
 from functools import partial
 from typing import Any, NamedTuple
 
 from duecast.controller.state_machine import Core
+from duecast.controller.state_machine.tasks import WAIT, OutOfTime, Task
 from duecast.model.api import Caller, CapacityAnswer, CapacityChange, Offer, RequestView, Submission
 from duecast.model.dataset import Dataset, chunk_bytes_for
 from duecast.model.errors import DuecastError, Unavailable
@@ -31,6 +33,23 @@ def _plans(core: Core) -> dict[str, Plan]:
     return {id_: promise.plan for id_, promise in core.planner.promises.items()}
 
 
+def _watching(core: Core, task: Task[RequestView]) -> Task[tuple[RequestView, bool]]:
+    """Runs the task, and also tells whether any of its own turns changed a plan."""
+    message, changed = None, False
+    with closing(task):
+        while True:
+            before = _plans(core)
+            try:
+                step = task.throw(message) if isinstance(message, Exception) else task.send(message)
+            except StopIteration as end:
+                return end.value, changed or _plans(core) != before
+            changed |= _plans(core) != before
+            try:
+                message = yield step
+            except OutOfTime as error:
+                message = error
+
+
 class Users:
     def __init__(self, cluster: Cluster) -> None:
         self._cluster, self._world, self._checker, self._rng = (
@@ -46,12 +65,11 @@ class Users:
         self.lost_share = 0.0
         """Of the answers."""
 
-    def call(
-        self, decide: Callable[[Core, float], object], then: Callable[[Any], object], *, needs_room: bool = False
-    ) -> None:
+    def call(self, decide: Callable[[Core, float], object], then: Callable[[Any], object]) -> None:
         """`then` gets the first answer, which may be an error. As with the shell's receipts, none follows it."""
         answers: list[object] = []
         turns: dict[Core, object] = {}  # attempts that wait at one leader at one time share their outcome
+        running: set[Core] = set()
         self.unanswered += 1
 
         def reply(answer: object) -> None:
@@ -61,18 +79,24 @@ class Users:
                 self.unanswered -= 1
                 then(answer)
 
-        def once(core: Core, now_s: float) -> object:
+        def once(core: Core, now_s: float) -> Task[object]:
+            while core in running:
+                yield WAIT
             if not answers and core not in turns:
+                running.add(core)
                 try:
-                    turns[core] = decide(core, now_s)
+                    outcome = decide(core, now_s)
+                    turns[core] = (yield from outcome) if isinstance(outcome, Generator) else outcome
                 except DuecastError as error:
                     turns[core] = error
+                finally:
+                    running.remove(core)
             return turns.get(core)
 
         def attempt() -> None:
             if not answers:
                 leader = self._cluster.leader
-                leader.after(DELAY_S, partial(leader.ask, Question(once, reply, needs_room, self._world.now_s)))
+                leader.after(DELAY_S, partial(leader.ask, Question(once, reply)))
                 self._world.after(RETRY_S, attempt)
 
         attempt()
@@ -137,14 +161,16 @@ class Users:
         self.keys.append(key)
         refusals: list[_Offered] = []
 
-        def decide(core: Core, now_s: float) -> RequestView:
-            before = _plans(core)
-            view = core.submit(submission, key, CALLER, now_s)
-            if view.refusal and view.submitted == as_datetime(now_s):
-                self._checker.require(_plans(core) == before, "a refusal changes nothing", view.id)
+        def decide(core: Core, now_s: float) -> Task[RequestView]:
+            before, known = _plans(core), {each.id for each in core.requests(now_s, limit=len(self.keys)).requests}
+            view, changed = yield from _watching(core, core.submit_task(submission, key, CALLER, now_s))
+            if view.refusal:
+                self._checker.require(not changed, "a refusal changes nothing", view.id)
+            if view.refusal and view.id not in known:
                 refusals.append(_Offered(before, int(view.id[1:]), now_s))
                 if offered and (offered.plans, offered.event + 1) == refusals[-1][:2] and now_s < offered.at_s + 0.5:
-                    self._checker.require(not self._checker.outages.calm(), "an offer holds", view.refusal)
+                    calm = self._checker.outages.calm() and _plans(core) == before
+                    self._checker.require(not calm, "an offer holds", view.refusal)
             return view
 
         def answered(answer: RequestView | DuecastError) -> None:
@@ -153,9 +179,9 @@ class Users:
                 if answer.refusal and answer.refusal.offer and not offered and refusals:
                     self._take(answer, answer.refusal.offer, refusals.pop())
                 if self._rng.random() < 0.2:
-                    self._world.after(self._rng.uniform(0, 10), lambda: self.call(decide, answered, needs_room=True))
+                    self._world.after(self._rng.uniform(0, 10), lambda: self.call(decide, answered))
 
-        self.call(decide, answered, needs_room=True)
+        self.call(decide, answered)
 
     def _take(self, refused: RequestView, offer: Offer, offered: _Offered) -> None:
         sites, deadline = tuple(each.site for each in refused.destinations), offer.deadline
@@ -192,7 +218,7 @@ class Users:
         start_s = self._world.date_s + slot_s * self._rng.uniform(0.1, 2)
         times = as_datetime(start_s), as_datetime(start_s + slot_s * self._rng.uniform(0.5, 1.5))
         change = CapacityChange(link.a, link.b, int(link.rate_bps * self._rng.choice((0, 0.5))), *times)
-        self.call(lambda core, now_s: core.declare(change, CALLER, now_s), lambda _: None, needs_room=True)
+        self.call(lambda core, now_s: core.declare_task(change, CALLER, now_s), lambda _: None)
 
     def declare(self, a: str, b: str, rate_bps: int | None, then: Action) -> None:
         """A failure, or with None its end."""
@@ -206,5 +232,5 @@ class Users:
             then()
 
         self.call(
-            lambda core, now_s: core.declare(CapacityChange(a, b, rate_bps, failure=True), CALLER, now_s), declared
+            lambda core, now_s: core.declare_task(CapacityChange(a, b, rate_bps, failure=True), CALLER, now_s), declared
         )

@@ -43,6 +43,8 @@ class PolicyEntry(_Entry, frozen=True):
 class ControllerEntry(_Entry, frozen=True):
     name: str
     address: str
+    workers: Annotated[int, msgspec.Meta(ge=1, le=256)] | None = None
+    """The processes that search for plans. By default one for each core."""
 
 
 class MemberEntry(_Entry, frozen=True):

@@ -14,6 +14,7 @@ from duecast.controller.errors import Failed
 from duecast.controller.leadership import Leadership
 from duecast.controller.movers.lobby import Lobby
 from duecast.controller.peers import Peers
+from duecast.controller.planning.pool import Pool, default_size
 from duecast.controller.standing import CutOff, Standing
 from duecast.controller.telemetry.metrics import Metrics
 from duecast.ledger import Deposed, Ledger
@@ -31,6 +32,7 @@ class Controller:
         self.cluster, self.name, self.credentials, self.peers = cluster, name, credentials, peers
         self.clock = ClusterClock(len(cluster.sites))
         self.metrics = Metrics()
+        self.pool = Pool(cluster.controllers[name].workers or default_size(), self.clock.now_s)
         self.standing = Standing(cluster, name, peers, self.clock)
         self.lobby = Lobby(timing.hang_up_s(cluster.settings), lambda: bool(self.leadership), self.standing.turned_away)
         self.warm = False
@@ -61,7 +63,9 @@ class Controller:
             term = await self._ledger.campaign()
             self.metrics.terms.inc()
             try:
-                self._leadership = Leadership(self.cluster, self.name, term, self.clock, self.peers, self.metrics)
+                self._leadership = Leadership(
+                    self.cluster, self.name, term, self.clock, self.peers, self.pool, self.metrics
+                )
                 await self._leadership.run(self.standing, self.lobby)
             except* (Deposed, ClockAhead, CutOff) as causes:
                 log.warning("term %d is over: %s", term.number, causes.exceptions[0])

@@ -71,7 +71,9 @@ async def _stand(controller: Controller, runner: web.AppRunner) -> None:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(_listen(controller, runner))
             tasks.create_task(controller.standing.keep_time(lambda: controller.leader))
+            tasks.create_task(controller.pool.run())
             await asyncio.to_thread(warm_up)
+            await controller.pool.started.wait()
             collector.sweep()
             controller.warm = True
             await controller.campaign()

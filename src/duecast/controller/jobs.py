@@ -1,4 +1,4 @@
-"""Calls that can take hours: publishing and verifying.
+"""Calls that can take hours: publishing, verifying, and draining a site.
 
 No caller waits on one connection for that long, since it could not tell a frozen controller from a busy mover. It is
 told "still working" and asks again with the same call. Jobs are soft state: after a failover that starts a new one.
@@ -33,12 +33,14 @@ class Jobs:
         self._ended_s: dict[Hashable, float] = {}
         self._running: Counter[str] = Counter()
 
-    async def outcome(self, who: str, key: Hashable, work: Callable[[], Awaitable[bytes]], keep: bool) -> bytes | None:
+    async def outcome(
+        self, who: str, key: Hashable, work: Callable[[], Awaitable[bytes]], keep: bool, linger_s: float = LINGER_S
+    ) -> bytes | None:
         """None while it is still running. With `keep`, a success is also told to those who ask later."""
         self._expire()
         job = self._jobs.get(key) or self._start(who, key, work)
         try:
-            async with asyncio.timeout(LINGER_S):
+            async with asyncio.timeout(linger_s):
                 await job.ended.wait()
         except TimeoutError:
             return None
@@ -60,7 +62,7 @@ class Jobs:
                 job.ended.set()
 
         if self._running[who] >= RUNNING_PER_CALLER:
-            raise Busy(f"this token already has {RUNNING_PER_CALLER} datasets being hashed")
+            raise Busy(f"this token already has {RUNNING_PER_CALLER} slow calls under way")
         job, running = _Job(), run()
         try:
             self._tasks.create_task(running)

@@ -12,7 +12,8 @@ from duecast.controller.jobs import Jobs
 from duecast.controller.movers.lobby import Lobby
 from duecast.controller.movers.sessions import Movers
 from duecast.controller.peers import Peers
-from duecast.controller.planning.decider import Decider
+from duecast.controller.planning.pool import Pool
+from duecast.controller.planning.scheduler import Scheduler
 from duecast.controller.replication.commits import Commits
 from duecast.controller.replication.receipts import Receipts
 from duecast.controller.standing import Standing
@@ -28,13 +29,13 @@ log = logging.getLogger(__name__)
 
 class Leadership:
     def __init__(
-        self, cluster: Cluster, name: str, term: Term, clock: ClusterClock, peers: Peers, metrics: Metrics
+        self, cluster: Cluster, name: str, term: Term, clock: ClusterClock, peers: Peers, pool: Pool, metrics: Metrics
     ) -> None:
         self.cluster, self.name, self.term, self.clock, self.peers = cluster, name, term, clock, peers
-        self._tasks, self._metrics = asyncio.TaskGroup(), metrics
+        self._tasks, self._pool, self._metrics = asyncio.TaskGroup(), pool, metrics
         self.movers = Movers(term, cluster, clock, metrics, self._report)
         self.commits = Commits(term, clock, metrics, self.movers.send)
-        self.decider = Decider(clock, self.commits, metrics)
+        self.scheduler = Scheduler(clock, self.commits, pool, metrics)
         self.receipts = Receipts(term.saved, self.commits.save)
         self.jobs = Jobs(self._tasks)
         self.webhooks = [Webhook(cluster, entry, term.saved, self.commits.save) for entry in cluster.file.webhooks]
@@ -58,17 +59,17 @@ class Leadership:
                 tasks.create_task(lobby.invite())
                 tasks.create_task(self._metrics.tell_load(self.cluster.settings.slot_s))
                 core = await self._take_over()
-                for loop in self.decider.run(core), self.commits.run(core), self._tick(core):
+                for loop in self.scheduler.run(core), self.commits.run(core), self._tick(core):
                     tasks.create_task(loop)
                 tasks.create_task(standing.watch_reach(self.movers))
                 tasks.create_task(standing.watch_visits())
                 for webhook in self.webhooks:
-                    tasks.create_task(webhook.run(self.decider, self.commits, self.peers.session))
+                    tasks.create_task(webhook.run(self.scheduler, self.commits, self.peers.session))
                 await self._failure
             finally:
                 self.serving, self._core = False, None
                 self._begun.set()
-                self.decider.close()
+                self.scheduler.close()
                 self.movers.close()
 
     async def _take_over(self) -> Core:
@@ -86,8 +87,9 @@ class Leadership:
             core = self._core = await asyncio.to_thread(
                 Core, cluster.topology, cluster.settings, term.number, term.saved, self.clock.now_s()
             )
+        self._pool.follow(core.planner)
         self._begun.set()
-        self.decider.look_for_work()
+        self.scheduler.look_for_work()
         log.info("leading in term %d, after %.2f s to take over", term.number, time.monotonic() - began_s)
         return core
 
@@ -101,7 +103,7 @@ class Leadership:
                 await asyncio.sleep(timing.tick_s(self.cluster.settings))
                 self.clock.steer()
                 core.tick(self.clock.now_s(), self.commits.delay_s)
-                self.decider.look_for_work()
+                self.scheduler.look_for_work()
         finally:
             self.commits.stop()
 
@@ -123,4 +125,4 @@ class Leadership:
             self._failure.set_exception(error)
             return False
         finally:
-            self.decider.look_for_work()
+            self.scheduler.look_for_work()

@@ -6,15 +6,15 @@ from duecast.model.settings import Settings
 
 CLOCK_WAIT_S = 1.5
 """How long a new leader waits for most movers to say what time it is."""
-SETTLE_S = 5.0
-"""How long a question about room is held back while damaged promises have first claim."""
-QUEUE_S = 6.0
-"""A question that has not had its turn by then is turned away, with nothing done."""
+QUEUE_S = 3.0
+"""A search that would wait longer than this behind its own caller's others is turned away at once."""
+SEARCH_S = 5.5
+"""The searches for a call end this long after it arrived. What is left of ANSWER_S is for a failover and a commit."""
 DECISION_S = 8.0
 """A question that is not answered by then has an unknown outcome."""
 PROXY_S = 8.5
 
-assert CLOCK_WAIT_S < SETTLE_S < QUEUE_S < DECISION_S < PROXY_S < ANSWER_S
+assert CLOCK_WAIT_S < QUEUE_S < SEARCH_S < DECISION_S < PROXY_S < ANSWER_S
 
 
 def tick_s(settings: Settings) -> float:

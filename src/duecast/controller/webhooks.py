@@ -14,7 +14,7 @@ from contextlib import suppress
 import aiohttp
 
 from duecast.config import Cluster, WebhookEntry
-from duecast.controller.planning.decider import Decider
+from duecast.controller.planning.scheduler import Scheduler
 from duecast.controller.replication.commits import Commits
 from duecast.controller.telemetry import cloud_events
 from duecast.model.errors import Invalid, Unavailable
@@ -53,7 +53,7 @@ class Webhook:
         self._key = f"webhook/{entry.name}"
         self._new, self.delivered = self._key not in saved, int(saved.get(self._key, b"0"))
 
-    async def run(self, decider: Decider, commits: Commits, session: aiohttp.ClientSession) -> None:
+    async def run(self, scheduler: Scheduler, commits: Commits, session: aiohttp.ClientSession) -> None:
         if self._new:  # it is not to be flooded with old alarms
             await commits.wait_for_event(0)
             self._advance(commits.first_event - 1)
@@ -61,7 +61,7 @@ class Webhook:
             await commits.wait_for_event(self.delivered)
             events: list[Event] = []
             with suppress(Unavailable):
-                events = await decider.ask(self._key, lambda core, _: core.events(self.delivered, PAGE))
+                events = await scheduler.ask(self._key, lambda core, _: core.events(self.delivered, PAGE))
             if events and (lost := events[0].number - self.delivered - 1):
                 log.error("webhook %s fell so far behind that %d events are gone", self.entry.name, lost)
             for event in events:

@@ -37,6 +37,7 @@ class Lab:
         shaped: bool = True,
         controllers: int = 3,
         members: int = 3,
+        workers: int | None = 3,
         space_bytes: Mapping[str, int] | None = None,
         movers: Mapping[str, int] = {},
         volumes: Mapping[str, Volume] = {},
@@ -69,7 +70,7 @@ class Lab:
             space = {site: volume.size_bytes for site, volume in volumes.items() if site not in self.file_systems}
             space |= space_bytes or {}
             self._describe(
-                Blueprint(self.layout, self.names, topology, settings, self.tokens, space, self.tenant_tokens)
+                Blueprint(self.layout, self.names, topology, settings, self.tokens, space, self.tenant_tokens, workers)
             )
             self.cluster = load_cluster(self.layout.cluster_file)
             self.daemons = Daemons(self._keeper, self.layout, self.names)

@@ -127,6 +127,7 @@ class Blueprint(NamedTuple):
     tokens: Mapping[config.Role, str]
     space_bytes: Mapping[str, int]
     tenant_tokens: Mapping[str, str] = {}
+    workers: int | None = None
 
     def write(self, path: Path, addresses: Mapping[str, str], peer_addresses: Mapping[str, str]) -> None:
         members = tuple(
@@ -134,7 +135,9 @@ class Blueprint(NamedTuple):
             for name in self.names.members
         )
         file = config.ClusterFile(
-            controllers=tuple(config.ControllerEntry(name, addresses[name]) for name in self.names.controllers),
+            controllers=tuple(
+                config.ControllerEntry(name, addresses[name], self.workers) for name in self.names.controllers
+            ),
             ledger=config.LedgerEntry(members),
             sites=tuple(self._site(site, addresses) for site in self.topology.sites),
             links=tuple(config.LinkEntry(link.a, link.b, f"{link.rate_bps}bps") for link in self.topology.links),

@@ -10,13 +10,14 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass, field, replace
 from functools import partial
+from typing import TypeAlias
 
 import numpy as np
 
 from duecast.model.chunks import Chunks
 from duecast.model.dataset import Dataset
 from duecast.model.orders import Inventory
-from duecast.model.resources import UNLIMITED_SPACE, Space
+from duecast.model.resources import UNLIMITED_SPACE, Space, Speeds
 from duecast.model.settings import Settings
 from duecast.model.topology import Topology
 from duecast.planner.budget import Allowance, Ration
@@ -64,6 +65,19 @@ MAX_SIBLINGS = 32
 NEVER = 2**62
 
 
+Proposal: TypeAlias = dict[str, Plan]
+"""New plans for some promises, by their ids, to be taken all together or not at all."""
+
+
+@dataclass
+class Touched:
+    """What has changed since the planner's replicas were last told."""
+
+    promises: set[str] = field(default_factory=set)
+    holdings: set[tuple[int, str]] = field(default_factory=set)
+    sites: set[int] = field(default_factory=set)
+
+
 @dataclass
 class Draft:
     room: Ints
@@ -74,7 +88,7 @@ class Draft:
 
 class Planner:
     def __init__(self, topology: Topology, settings: Settings, now_s: float) -> None:
-        self.settings, self.backbone = settings, Backbone(topology)
+        self.topology, self.settings, self.backbone = topology, settings, Backbone(topology)
         self.timetable = Timetable(self.backbone, settings, settings.round_at(now_s))
         self.promises: dict[str, Promise] = {}
         self.holdings: defaultdict[str, dict[int, Chunks]] = defaultdict(dict)
@@ -98,7 +112,10 @@ class Planner:
         self.allowance = Allowance()
         self.hurried = False
         """So many questions wait that each gets only a short search, with trees that are a little dearer."""
-        self._now_s = now_s
+        self.now_s = now_s
+        self.touched: Touched | None = None
+        """None unless the planner has replicas."""
+        self._sandboxed: dict[Promise, Plan] | None = None
         self.rejected_plans = 0
         """By the checker. Anything but zero is a fault in the search."""
         self._drafts: list[Draft] = []
@@ -106,14 +123,10 @@ class Planner:
         """The round that is running, and the first that can still be booked."""
         self.advance(now_s)
 
-    @property
-    def now_s(self) -> float:
-        return self._now_s
-
     def advance(self, now_s: float) -> None:
         for ration in self.failed_searches, self.recent_searches:
-            ration.wait(max(0, now_s - self._now_s))
-        self._now_s, self.now_round = max(self._now_s, now_s), max(self.now_round, self.settings.round_at(now_s))
+            ration.wait(max(0, now_s - self.now_s))
+        self.now_s, self.now_round = max(self.now_s, now_s), max(self.now_round, self.settings.round_at(now_s))
         self.first_round = max(
             self.first_round, self.settings.round_at(now_s + LEAD_ROUNDS * self.settings.round_s) + 1
         )
@@ -141,6 +154,37 @@ class Planner:
                     self._drafts[-1].before.setdefault(promise, plan)
                 else:
                     self.changed[promise] = None
+                    if self._sandboxed is not None:
+                        self._sandboxed.setdefault(promise, plan)
+
+    @contextmanager
+    def sandbox(self) -> Iterator[None]:
+        """For a search: even the drafts that it keeps are undone at the end. `take_proposal` tells what they were."""
+        changed, self.changed, self._sandboxed = self.changed, {}, {}
+        try:
+            yield
+        finally:
+            for promise, plan in self._sandboxed.items():
+                self._swap(promise, plan)
+            self.changed, self._sandboxed = changed, None
+
+    def take_proposal(self) -> Proposal:
+        """The plans that were kept in the sandbox since the last call."""
+        changed, self.changed = self.changed, {}
+        return {promise.id: promise.plan for promise in changed}
+
+    def propose(self, draft: Draft, proposal: Proposal, limit: Limit, *, may_give_up: bool = False) -> bool:
+        """Puts plans that were found on an older state into the draft, and keeps it if they pass the checker now.
+
+        Promises that have ended since are skipped. Only a repair may serve fewer destinations than a promise has now.
+        """
+        for id_, plan in proposal.items():
+            if promise := self.promises.get(id_):
+                if not (may_give_up or promise.plan.served & promise.destinations <= plan.served):
+                    return False
+                self.set_plan(promise, plan)
+        draft.kept = not any(self._problem(each, draft, limit.tolerated) for each in draft.before)
+        return draft.kept
 
     @contextmanager
     def at_most(self, work: int) -> Iterator[None]:
@@ -207,11 +251,21 @@ class Planner:
             self._plans[dataset.id] = plans
         else:
             self._plans.pop(dataset.id, None)
-        self.disks.note_change(dataset.id)
+        self._note_change(promise)
 
     def _add(self, dataset: Dataset, bookings: Ints, work: Ints, sign: int) -> None:
         self.timetable.add(bookings, sign * booked_chunk_bytes(dataset, self.settings))
         self.site_time.add(work, sign)
+
+    def _note_change(self, promise: Promise) -> None:
+        self.disks.note_change(promise.dataset.id)
+        if self.touched is not None:
+            self.touched.promises.add(promise.id)
+
+    def complete(self, promise: Promise, site: int) -> None:
+        """The promise has been kept at this destination."""
+        promise.destinations -= {site}
+        self._note_change(promise)
 
     def restore(self, promise: Promise) -> None:
         """Take in a promise with the plan that was saved for it."""
@@ -230,8 +284,10 @@ class Planner:
     ) -> None:
         """Take this to be all that the site has of the dataset."""
         holdings, landed = self.holdings[dataset], landed and bool(chunks)
-        if holdings.get(site, 0) != chunks or landed != (dataset in self.landed[site]):
+        if changed := holdings.get(site, 0) != chunks or landed != (dataset in self.landed[site]):
             self.disks.note_change(dataset)
+        if self.touched is not None and (changed or self.disks.allocated.get((dataset, site)) != allocated):
+            self.touched.holdings.add((site, dataset))
         if chunks:
             holdings[site] = chunks
         else:
@@ -243,8 +299,15 @@ class Planner:
         """Take in the free space and the speeds that the site reports."""
         inodes = UNLIMITED_SPACE.inodes if inventory.free_inodes is None else inventory.free_inodes
         free = Space(min(inventory.free_bytes, UNLIMITED_SPACE.size_bytes), min(inodes, UNLIMITED_SPACE.inodes))
+        before = self.resources(site)
         self.disks.set_free(site, free, inventory.block_bytes)
         self.site_time.set_measured(site, inventory.speeds)
+        if self.touched is not None and self.resources(site) != before:
+            self.touched.sites.add(site)
+
+    def resources(self, site: int) -> tuple[Space, int, Speeds]:
+        """The site's free space, the size of its blocks, and the speeds that new bookings count on."""
+        return self.disks.free[site], self.disks.block_bytes[site], self.site_time.speeds[site]
 
     def siblings(self, promise: Promise) -> list[Promise]:
         """The other promises of the same dataset, with which it may share bookings."""

@@ -9,11 +9,9 @@ import msgspec
 
 from duecast.controller.api.app import _Api
 from duecast.controller.api.operations import OPERATIONS
-from duecast.controller.planning.decider import Decider
-from duecast.controller.replication.commits import Commits
-from duecast.controller.telemetry.metrics import Metrics
 from duecast.model.api import RequestView
 from duecast.model.protocol import CLOCK_HEADER
+from tests.controller.shell import shell_around
 from tests.controller.state_machine.stage import Stage
 
 
@@ -26,21 +24,14 @@ async def test_a_read_that_is_held_up_past_the_last_call_shows_the_miss() -> Non
         await asyncio.sleep(0.1)
         stage.now_s += 2
 
-    term: Any = SimpleNamespace(commit=commit, holds=lambda: True)
-    clock: Any = SimpleNamespace(now_s=lambda: stage.now_s)
-    commits = Commits(term, clock, metrics := Metrics(), lambda _: None)
-    decider = Decider(clock, commits, metrics)
-    leadership: Any = SimpleNamespace(cluster=stage, clock=clock, decider=decider)
     call: Any = SimpleNamespace(path={"id": view.id}, token=SimpleNamespace(name="viewer"))
-    commits.save("anything", b"")
-    async with asyncio.TaskGroup() as tasks:
-        loops = [tasks.create_task(each.run(stage.core)) for each in (decider, commits)]
-        answer = await next(each for each in OPERATIONS if each.name == "get_request").handle(leadership, call)
-        for loop in loops:
-            loop.cancel()
+    handle: Any = next(each for each in OPERATIONS if each.name == "get_request").handle
+    async with shell_around(stage, commit=commit) as shell:
+        shell.commits.save("anything", b"")
+        answer = await handle(shell, call)
     assert answer
     assert [each.state for each in msgspec.json.decode(answer, type=RequestView).destinations] == ["will_miss"]
-    assert commits.delay_s > 0.19
+    assert shell.commits.delay_s > 0.19
 
 
 async def test_an_answer_whose_commit_is_the_last_of_its_term_still_tells_the_time() -> None:

@@ -84,18 +84,6 @@ def test_an_offer_is_accepted_even_a_round_later(take: str) -> None:
     assert stage.submit(refused.dataset, to, deadline=deadline).promised == deadline
 
 
-def test_in_a_hurry_a_no_keeps_its_proof_and_says_why_it_has_no_offer() -> None:
-    stage = Stage("a-b a-c")
-    stage.promise("a", "c", 500, 120)
-    with stage.core.planner.hurrying(hurried=True):
-        refusal = stage.ask("a", "b c", 400, 120).refusal
-        assert stage.ask("a", "b", 400, 120).promised
-    assert refusal
-    assert refusal.proof
-    assert not refusal.offer
-    assert refusal.reason.endswith("too many of your questions are waiting to look for an offer")
-
-
 def test_a_promise_that_can_go_round_makes_room_for_one_that_cannot() -> None:
     stage = Stage("a-b b-z a-c c-d d-e e-z")
     through = stage.promise("a", "z", 150, 120)

@@ -163,10 +163,10 @@ class _Api:
             snapshot = Snapshot(self._controller.clock.own_error_s())
             if leadership := self._controller.leadership:
                 with suppress(Unavailable):
-                    status = await leadership.decider.ask(token.name, lambda core, now_s: core.status(now_s))
+                    status = await leadership.scheduler.ask(token.name, lambda core, now_s: core.status(now_s))
                     newest = leadership.commits.newest_event
                     lags = {hook.entry.name: max(0, newest - hook.delivered) for hook in leadership.webhooks}
-                    snapshot = Snapshot(snapshot.clock_error_s, status, len(leadership.decider), lags)
+                    snapshot = Snapshot(snapshot.clock_error_s, status, len(leadership.scheduler), lags)
             # With 1,000 sites that is 30,000 lines, which must not hold up the answers.
             async with self._rendering:
                 began_s = time.monotonic()

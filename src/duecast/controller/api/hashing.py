@@ -27,7 +27,7 @@ async def publish(leadership: Leadership, call: Call) -> bytes | None:
     site = publication.site
 
     async def work() -> bytes:
-        await leadership.decider.ask(call.token.name, lambda core, _: core.check_room_to_publish(call.token.tenant))
+        await leadership.scheduler.ask(call.token.name, lambda core, _: core.check_room_to_publish(call.token.tenant))
         dataset = await _ask_site(leadership, call, site, "/v1/publish", publication, Dataset)
 
         def enter(core: Core, now_s: float) -> DatasetView | None:
@@ -35,7 +35,7 @@ async def publish(leadership: Leadership, call: Call) -> bytes | None:
             return core.publish(dataset, site, call.caller, now_s) if core.has_reported(site, dataset.id) else None
 
         for pause_s in REPORT_PAUSES_S:
-            if view := await leadership.decider.ask(call.token.name, enter):
+            if view := await leadership.scheduler.ask(call.token.name, enter):
                 return msgspec.json.encode(view)
             await asyncio.sleep(pause_s)
         raise Unavailable(f"site {site} hashed {dataset.folder}, but does not report that it has it; publish it again")
@@ -51,7 +51,7 @@ async def verify(leadership: Leadership, call: Call) -> bytes | None:
     site = call.path["site"]
 
     async def work() -> bytes:
-        view = await leadership.decider.ask(
+        view = await leadership.scheduler.ask(
             call.token.name, lambda core, _: core.dataset(call.path["dataset"], call.token.tenant)
         )
         path = f"/v1/verify/{view.dataset.id}"
@@ -76,7 +76,7 @@ async def _ask_site(
         return await _ask_mover(leadership, site, path, body, answer)
 
     async def speaker() -> tuple[str, str | None]:
-        return await leadership.decider.ask(call.token.name, lambda core, _: core.speaker(site))
+        return await leadership.scheduler.ask(call.token.name, lambda core, _: core.speaker(site))
 
     for _ in range(MOST_LEADS):
         lead, boot = await speaker()

@@ -4,7 +4,7 @@ import asyncio
 import math
 import uuid
 from bisect import bisect_left
-from collections.abc import AsyncIterator, Awaitable, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable, Generator
 from contextlib import asynccontextmanager, suppress
 from functools import partial
 from typing import Annotated, Literal
@@ -17,6 +17,7 @@ from duecast.controller.api import hashing
 from duecast.controller.api.calls import Call, Operation
 from duecast.controller.leadership import Leadership
 from duecast.controller.state_machine import Core
+from duecast.controller.state_machine.tasks import Task
 from duecast.model import api
 from duecast.model.errors import Denied, Unavailable
 from duecast.model.protocol import LINGER_S, EventPage, Verification
@@ -51,39 +52,36 @@ class EventFilter(Struct, frozen=True, forbid_unknown_fields=True):
     since_s: Annotated[float, Meta(ge=0, le=10**11, description="Skip those before this Unix time.")] = 0
 
 
-def _decided(decide: Decision, *, needs_room: bool = False) -> Handler:
+def _encoded(decide: Decision, call: Call, core: Core, now_s: float) -> Task[bytes]:
     """The answer is encoded in the caller's own turn, which is then charged for it."""
+    outcome = decide(core, call, now_s)
+    return msgspec.json.encode((yield from outcome) if isinstance(outcome, Generator) else outcome)
 
+
+def _decided(decide: Decision) -> Handler:
     async def handle(leadership: Leadership, call: Call) -> bytes:
-        return await leadership.decider.ask(
-            call.token.name,
-            lambda core, now_s: msgspec.json.encode(decide(core, call, now_s)),
-            needs_room=needs_room,
-            same_as=call.same_as,
-        )
+        return await leadership.scheduler.ask(call.token.name, partial(_encoded, decide, call), same_as=call.same_as)
 
     return handle
 
 
-def _decided_once(decide: Decision) -> Handler:
+def _decided_once(decide: Decision, *, slow: bool = False) -> Handler:
     """For the commands whose keys the core does not keep itself."""
 
     async def handle(leadership: Leadership, call: Call) -> bytes:
-        def once(core: Core, now_s: float) -> bytes:
-            def command() -> bytes:
-                return msgspec.json.encode(decide(core, call, now_s))
-
+        def once(core: Core, now_s: float) -> Task[bytes]:
+            command = _encoded(decide, call, core, now_s)
             if call.key is None:
-                return command()
+                return command
             return leadership.receipts.once(call.token.name, call.key, call.fingerprint, command)
 
-        return await leadership.decider.ask(call.token.name, once, same_as=call.same_as)
+        return await leadership.scheduler.ask(call.token.name, once, same_as=call.same_as, slow=slow)
 
     return handle
 
 
-def _submit(core: Core, call: Call, now_s: float) -> api.RequestView:
-    return core.submit(call.given, call.key or uuid.uuid4().hex, call.caller, now_s)
+def _submit(core: Core, call: Call, now_s: float) -> Task[api.RequestView]:
+    return core.submit_task(call.given, call.key or uuid.uuid4().hex, call.caller, now_s)
 
 
 def _list_requests(core: Core, call: Call, now_s: float) -> api.RequestPage:
@@ -98,7 +96,7 @@ async def _list_datasets(leadership: Leadership, call: Call) -> bytes:
         return core.datasets(call.token.tenant, after, limit)
 
     async with _as_one_decision():
-        while views := await leadership.decider.ask(call.token.name, page):
+        while views := await leadership.scheduler.ask(call.token.name, page):
             parts.append(msgspec.json.encode(views)[1:-1])
             after = views[-1].dataset.id
             if call.given.limit or len(views) < limit:
@@ -137,25 +135,33 @@ async def _get_request(leadership: Leadership, call: Call) -> bytes:
         return None if core.last_call_is_put_off(call.path["id"]) else look(core, now_s)[0]
 
     async with _as_one_decision():
-        answer, promised_s = await leadership.decider.ask(call.token.name, look)
+        answer, promised_s = await leadership.scheduler.ask(call.token.name, look)
         if leadership.clock.now_s() < promised_s - last_call_s:
             return answer
-        while not (later := await leadership.decider.ask(call.token.name, look_again)):
+        while not (later := await leadership.scheduler.ask(call.token.name, look_again)):
             await asyncio.sleep(_PUT_OFF_STEP_S)
         return later
 
 
-async def _declare(leadership: Leadership, call: Call) -> bytes:
-    """A lower rate is answered once it is in force: its orders would die with a leader that failed just now."""
-    declare = _decided_once(lambda core, call, now_s: core.declare(call.given, call.caller, now_s))
+async def _declare(leadership: Leadership, call: Call) -> bytes | None:
+    """Draining a busy site can take longer than a call may. With a key, the caller is told to ask again meanwhile."""
+    change: api.CapacityChange = call.given
+    declare = _decided_once(lambda core, _, now_s: core.declare_task(change, call.caller, now_s), slow=True)
     unconfirmed = partial(
-        leadership.decider.ask, call.token.name, lambda core, now_s: core.awaits_confirmation(call.given, now_s)
+        leadership.scheduler.ask, call.token.name, lambda core, now_s: core.awaits_confirmation(change, now_s)
     )
-    async with _as_one_decision():
+
+    async def work() -> bytes:
+        """A lower rate is answered once it is in force: its orders would die with a leader that failed just now."""
         answer = await declare(leadership, call)
         while msgspec.json.decode(answer, type=api.CapacityAnswer).applied and await unconfirmed():
             await asyncio.sleep(_CONFIRM_STEP_S)
-    return answer
+        return answer
+
+    if call.same_as and (change.dry_run or not change.failure):
+        return await leadership.jobs.outcome(call.token.name, call.same_as, work, keep=True, linger_s=timing.QUEUE_S)
+    async with _as_one_decision():
+        return await work()
 
 
 async def _status(leadership: Leadership, call: Call) -> bytes:
@@ -172,7 +178,9 @@ async def events_after(leadership: Leadership, who: str, wanted: EventFilter) ->
         if not wanted.since_s and (events := leadership.commits.released_after(wanted.after, wanted.limit)):
             return EventPage(events, events[-1].number)
         who = f"{who}, following"
-    return await leadership.decider.ask(who, lambda core, _: _event_page(core, wanted, leadership.commits.newest_event))
+    return await leadership.scheduler.ask(
+        who, lambda core, _: _event_page(core, wanted, leadership.commits.newest_event)
+    )
 
 
 def _event_page(core: Core, wanted: EventFilter, newest: int) -> EventPage:
@@ -194,12 +202,12 @@ _REPLICA = "/v1/datasets/{dataset}/replicas/{site}"
 OPERATIONS = (
     Operation(
         "submit", "POST", "/v1/requests", "submitter", "Ask for a copy. A refusal is an answer, not an error.",
-        _decided(_submit, needs_room=True),
+        _decided(_submit),
         api.RequestView, body=api.Submission,
     ),
     Operation(
         "quote", "POST", "/v1/quotes", "viewer", "Ask whether a copy would fit. Books nothing.",
-        _decided(lambda core, call, now_s: core.quote(call.given, call.caller, now_s), needs_room=True),
+        _decided(lambda core, call, now_s: core.quote_task(call.given, call.caller, now_s)),
         api.Quote, body=api.Question,
     ),
     Operation(
@@ -247,7 +255,7 @@ OPERATIONS = (
     Operation(
         "declare", "POST", "/v1/capacity", "admin", "Declare the rate of a link, or of all the links of a site.",
         _declare,
-        api.CapacityAnswer, body=api.CapacityChange,
+        api.CapacityAnswer, body=api.CapacityChange, slow=True,
     ),
     Operation(
         "status", "GET", "/v1/status", "viewer", "Show the sites, the links, and how safe the promises are.",

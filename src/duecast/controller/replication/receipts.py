@@ -8,6 +8,7 @@ from collections.abc import Callable, Mapping
 
 import msgspec
 
+from duecast.controller.state_machine.tasks import WAIT, Task
 from duecast.model.errors import Conflict, NotFound
 from duecast.model.fair_share import FairShare
 from duecast.model.protocol import KEY_HEADER
@@ -31,6 +32,7 @@ class Receipts:
     def __init__(self, saved: Mapping[str, bytes], save: Callable[[str, bytes | None], None]) -> None:
         found = {key: msgspec.msgpack.decode(saved[key], type=_Receipt) for key in saved if key.startswith(PREFIX)}
         self._receipts: dict[str, _Receipt] = {}
+        self._running: set[str] = set()
         self._number = max((receipt.number for receipt in found.values()), default=0)
         self._save, self._share = save, FairShare[str](KEPT)
         for ledger_key, receipt in sorted(found.items(), key=lambda item: item[1].number):
@@ -42,15 +44,21 @@ class Receipts:
             del self._receipts[oldest]
             self._save(oldest, None)
 
-    def once(self, who: str, key: str, fingerprint: str, command: Callable[[], bytes]) -> bytes:
+    def once(self, who: str, key: str, fingerprint: str, command: Task[bytes]) -> Task[bytes]:
         """The command's answer, or the one that it gave before."""
         ledger_key = f"{PREFIX}{who}/{key}"
+        while ledger_key in self._running:
+            yield WAIT
         if (receipt := self._receipts.get(ledger_key)) is None:
-            self._number += 1
+            self._running.add(ledger_key)
             try:
-                receipt = _Receipt(self._number, fingerprint, command())
+                answer, refusal = (yield from command), None
             except (Conflict, NotFound) as error:
-                receipt = _Receipt(self._number, fingerprint, str(error).encode(), type(error).__name__)
+                answer, refusal = str(error).encode(), type(error).__name__
+            finally:
+                self._running.remove(ledger_key)
+            self._number += 1
+            receipt = _Receipt(self._number, fingerprint, answer, refusal)
             self._save(ledger_key, msgspec.msgpack.encode(receipt))
             self._keep(ledger_key, receipt)
         if receipt.fingerprint != fingerprint:

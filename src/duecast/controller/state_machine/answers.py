@@ -1,95 +1,257 @@
-"""The answer to the one question, in an operator's words: a promised finish, or why not and what would fit."""
+"""The answer to the one question, in an operator's words: a promised finish, or why not and what would fit.
 
-from collections import OrderedDict
-from collections.abc import Mapping
+`Answers` runs on the leader, and `_Inquiry` on a replica, where it does the searching. Several searches run at once,
+each on the state at its start, so two may propose the same room. The leader takes the first, and searches again for
+the second. A refusal needs no such care: it was true at a moment between the question and the answer.
+"""
+
+import math
+from collections import OrderedDict, defaultdict
+from collections.abc import Iterator, Mapping
+from contextlib import contextmanager
 from dataclasses import replace
+from functools import partial
 from typing import NamedTuple
 
 import msgspec
+import numpy as np
 
 from duecast.controller.state_machine.capacity import Capacity
-from duecast.controller.state_machine.records import RequestRecord
+from duecast.controller.state_machine.replanning import Replanner
+from duecast.controller.state_machine.requests import Requests
 from duecast.controller.state_machine.shortages import lacks_space, lacks_time
 from duecast.controller.state_machine.sites import Sites
+from duecast.controller.state_machine.tasks import WAIT, OutOfTime, Search, ShouldStop, Task, search
 from duecast.controller.state_machine.terms import end_round_for, promised_s_for
 from duecast.model.api import Claim, Offer, Proof, Refusal
 from duecast.model.dataset import Dataset
 from duecast.model.settings import Policy
 from duecast.model.units import as_datetime, format_size, format_time
-from duecast.planner.admission.cuts import Cut, CutProof, narrow_cuts
+from duecast.planner.admission.cuts import Cut, CutProof, must_cross_bytes, narrow_cuts
 from duecast.planner.admission.decide import ASAP, OFFER, admit, earliest, most_destinations
 from duecast.planner.admission.policies import objection
-from duecast.planner.state import Planner
+from duecast.planner.state import Planner, Proposal
 from duecast.planner.timetable.plans import NO_PLAN, Plan, Promise
+from duecast.planner.timetable.table import Limit
 
-MOST_OFFERS = 256
-"""Remembered with their plans, since a search need not find the same plan twice."""
-MOST_CELLS = 16_000_000
+MAX_OFFERS = 256
+"""For each tenant. They are remembered with their plans, since a search need not find the same plan twice."""
+MAX_CELLS = 16_000_000
 """Links times rounds. A week of 1,000 sites would take gigabytes, and seconds to lay out while answers wait."""
+MAX_SEARCHES = 100
+"""For one answer. On a real controller the call's deadline comes first."""
+OFFER_S = 1.5
+"""The most by which looking for an offer delays a refusal."""
+MAX_PAUSE_S = 2.0
+NEWCOMER = "newcomer"
+"""Stands for the id of a request until it is accepted."""
 REPAIRING = "promises are being repaired after a fault, and they come first; ask again"
-NO_OFFER = "too many of your questions are waiting to look for an offer"
+NO_OFFER = "there was no time to look for an offer"
+OUT_OF_TIME = Refusal("no_plan_found", "no plan was found in the time that an answer may take")
+
+_OfferKey = tuple[int, frozenset[int], int]
 
 
 class Ask(NamedTuple):
-    id: str
     dataset: Dataset
     destinations: frozenset[int]
     deadline_s: float | None
     """None for as soon as possible."""
+    source: int | None = None
+    """Only for a quote, whose dataset is just a size: the site that is supposed to hold it."""
+
+
+class Yes(NamedTuple):
+    promised_s: float
+    promise: Promise
+
+
+class _No(NamedTuple):
+    refusal: Refusal
+    proof: CutProof | None = None
+    """As found on the replica. Until the leader has confirmed it, the refusal is only `no_plan_found`."""
+    proved_reason: str = ""
 
 
 class Answers:
     def __init__(
-        self, planner: Planner, capacity: Capacity, sites: Sites, requests: Mapping[str, RequestRecord]
+        self, planner: Planner, capacity: Capacity, sites: Sites, requests: Requests, replanner: Replanner
     ) -> None:
-        self._planner, self._capacity, self._sites, self._names = planner, capacity, sites, planner.backbone.names
-        self._requests = requests
-        self._offers: OrderedDict[tuple[int, frozenset[int], int], Plan] = OrderedDict()
+        self._planner, self._capacity, self._sites = planner, capacity, sites
+        self._requests, self._replanner = requests, replanner
+        self._offers: defaultdict[str, OrderedDict[_OfferKey, Plan]] = defaultdict(OrderedDict)
+        self._paused_until_s = -math.inf
+        self.conflicts = 0
+        """The proposals that no longer fitted when they came back."""
 
-    def answer(self, ask: Ask, *, dry_run: bool, claimed_round: int = 0) -> float | Refusal:
-        """The promised finish, or a refusal. A repair that is under way has the rounds before `claimed_round`."""
-        planner, settings = self._planner, self._planner.settings
-        end_round = (
-            self._horizon if ask.deadline_s is None else min(self._horizon, end_round_for(ask.deadline_s, settings))
-        )
-        promise = Promise(ask.id, ask.dataset, ask.destinations, end_round)
-        refusal = self._obstacle(promise)
-        if refusal is None:
-            delay, planned = max(0, claimed_round - planner.first_round), None
-            if ask.deadline_s is None:
-                planned = earliest(planner, replace(promise, end_round=0), self._horizon, ASAP._replace(delay=delay))
-            elif delay and claimed_round < end_round:
-                planned = most_destinations(planner, promise, ASAP._replace(delay=delay))
-            if planned and planned.destinations == promise.destinations:
-                promise.end_round = self._remember(planned).end_round
-            elif delay:
-                return Refusal("no_plan_found", REPAIRING)
-            verdict = admit(planner, promise, self._offers.get(_offer_key(promise)), dry_run=dry_run)
-            if verdict.objection:
-                return Refusal("policy", f"policy: {verdict.objection}")
-            if verdict:
-                as_asked = ask.deadline_s is not None and promise.end_round == end_round_for(ask.deadline_s, settings)
-                return ask.deadline_s if ask.deadline_s and as_asked else promised_s_for(promise.end_round, settings)
-            refusal = self._no_room(promise, ask.deadline_s or promised_s_for(end_round, settings), verdict.proof)
-        if planner.hurried:
-            return msgspec.structs.replace(refusal, reason=f"{refusal.reason}; {NO_OFFER}")
-        return msgspec.structs.replace(refusal, offer=self._offer(promise))
-
-    @property
-    def _horizon(self) -> int:
+    def answer(self, ask: Ask, tenant: str) -> Task[Yes | Refusal]:
+        """With a yes the planner has the promise, under the next request's id, unless it is for a quote."""
         planner = self._planner
+        for _ in range(MAX_SEARCHES):
+            claimed_round = yield from self._wait_for_repairs()
+            if refusal := over_quota(ask, tenant, planner.settings.policy, self._requests.owed_bytes):
+                return refusal
+            offered = self._offers[tenant].get(_offer_key(_Inquiry(planner, ask).promise))
+            try:
+                answer, moves = yield from search(Search(partial(_find_plan, ask, offered, claimed_round)))
+            except OutOfTime:
+                break
+            if isinstance(answer, _No):
+                return (yield from self._refuse(ask, tenant, answer))
+            if ask.source is not None:
+                return answer
+            if (yield from self._wait_for_repairs()) <= claimed_round and self._commit(ask, tenant, answer, moves):
+                return answer
+            self.conflicts += 1
+        return OUT_OF_TIME
+
+    @contextmanager
+    def paused(self) -> Iterator[None]:
+        """Newcomers wait, though only for a moment, so that a change of capacity can catch up with them."""
+        self._paused_until_s = self._planner.now_s + MAX_PAUSE_S
+        try:
+            yield
+        finally:
+            self._paused_until_s = -math.inf
+
+    def _wait_for_repairs(self) -> Task[int]:
+        """Damaged promises have first claim. Returns the first round that a repair which is still going cannot use."""
+        while not self._replanner.takes_newcomers(self._planner.now_s) or self._planner.now_s < self._paused_until_s:
+            yield WAIT
+        return self._replanner.claimed_round(self._planner.now_s) if self._replanner.repairing else 0
+
+    def _commit(self, ask: Ask, tenant: str, yes: Yes, moves: Proposal) -> bool:
+        """Makes the promise, if all that its search took for granted is still so."""
+        planner, promise, plan = self._planner, yes.promise, yes.promise.plan
+        promise.id, promise.plan = self._requests.next_id(), NO_PLAN
+        if _Inquiry(planner, ask).obstacle() or over_quota(
+            ask, tenant, planner.settings.policy, self._requests.owed_bytes
+        ):
+            return False
+        planner.timetable.cover(planner.now_round, promise.end_round)
+        is_open = bool(np.isfinite(planner.tolls(promise, hopeful=False)[list(plan.routes)]).all())
+        with planner.draft() as draft:
+            planner.set_plan(promise, plan)
+            draft.kept = is_open and planner.propose(draft, moves, Limit.BOOKABLE) and not objection(planner, promise)
+        if draft.kept:
+            planner.promises[promise.id], promise.reviewed_round = promise, planner.now_round
+        return draft.kept
+
+    def _refuse(self, ask: Ask, tenant: str, no: _No) -> Task[Refusal]:
+        refusal, offer, remark = no.refusal, None, ""
+        if refusal.kind != "policy" and refusal.reason != REPAIRING:
+            try:
+                found = yield from search(Search(partial(_find_offer, ask), limit_s=OFFER_S, optional=True))
+                offer = self._remember(tenant, *found.value)
+            except OutOfTime:
+                remark = f"; {NO_OFFER}"
+        if proof := no.proof and self._confirm(no.proof, ask):
+            refusal = Refusal("does_not_fit", no.proved_reason, refusal.bottleneck, proof)
+        return msgspec.structs.replace(refusal, reason=refusal.reason + remark, offer=offer)
+
+    def _remember(self, tenant: str, offer: Offer | None, planned: list[Promise]) -> Offer | None:
+        offers = self._offers[tenant]
+        offers.update((_offer_key(each), each.plan) for each in planned)
+        while len(offers) > MAX_OFFERS:
+            offers.popitem(last=False)
+        return offer
+
+    def _confirm(self, found: CutProof, ask: Ask) -> Proof | None:
+        """The proof with its sums taken again, as things are now, if it still holds and anyone could check it."""
+        planner, timetable, cut = self._planner, self._planner.timetable, found.cut
+        promises = (planner.promises[id_] for id_, _ in found.claims if id_ in planner.promises)
+        claims = [Claim(each.id, size) for each in promises if (size := must_cross_bytes(planner, each, cut.inside))]
+        timetable.cover(planner.now_round, found.end_round)
+        rounds = slice(planner.first_round - timetable.origin, found.end_round - timetable.origin)
+        bookable_bytes, round_s = int(timetable.bookable[cut.links, rounds].sum()), planner.settings.round_s
+        inside_holds = not cut.inside.isdisjoint(planner.holdings.get(ask.dataset.id, ()))
+        if inside_holds or bookable_bytes - sum(claim.size_bytes for claim in claims) >= cut.needed_bytes:
+            return None
+        # Its window must not lean on the horizon, which nobody can check.
+        due_s = [ask.deadline_s or found.end_round * round_s, *(self._requests.by_id[c.request].due_s for c in claims)]
+        if max(due_s) > (found.end_round + 2) * round_s or found.end_round <= planner.first_round:
+            return None
+        # It must not rest on a fault, which may end at any moment, nor claim a chunk that may have arrived unreported.
+        if any(map(self._capacity.is_impaired, cut.links.tolist())):
+            return None
+        if claims and not all(map(self._sites.is_current, cut.inside)):
+            return None
+        return Proof(
+            sites=tuple(sorted(planner.backbone.names[site] for site in cut.inside)),
+            start=as_datetime(planner.first_round * round_s),
+            end=as_datetime(found.end_round * round_s),
+            bookable_bytes=bookable_bytes,
+            needed_bytes=cut.needed_bytes,
+            claims=tuple(claims),
+        )
+
+
+def _find_plan(ask: Ask, offered: Plan | None, claimed_round: int, planner: Planner, stop: ShouldStop) -> Yes | _No:
+    with _supposing(planner, ask):
+        return _Inquiry(planner, ask, stop).answer(offered, claimed_round)
+
+
+def _find_offer(ask: Ask, planner: Planner, stop: ShouldStop) -> tuple[Offer | None, list[Promise]]:
+    with _supposing(planner, ask):
+        return _Inquiry(planner, ask, stop).offer()
+
+
+@contextmanager
+def _supposing(planner: Planner, ask: Ask) -> Iterator[None]:
+    if ask.source is not None:
+        planner.hold(ask.source, ask.dataset.id, ask.dataset.whole, landed=True)
+    try:
+        yield
+    finally:
+        if ask.source is not None:
+            planner.hold(ask.source, ask.dataset.id, 0)
+
+
+class _Inquiry:
+    """One question, put to one state of the planner."""
+
+    def __init__(self, planner: Planner, ask: Ask, should_stop: ShouldStop = bool) -> None:
+        self._planner, self._ask, self._should_stop, self._names = planner, ask, should_stop, planner.backbone.names
         rounds = planner.settings.horizon_slots * planner.settings.rounds
-        return planner.now_round + min(rounds, MOST_CELLS // max(1, planner.timetable.links))
+        self._horizon = horizon = planner.now_round + min(rounds, MAX_CELLS // max(1, planner.timetable.links))
+        end_round = horizon if ask.deadline_s is None else min(horizon, end_round_for(ask.deadline_s, planner.settings))
+        self.promise = Promise(NEWCOMER, ask.dataset, ask.destinations, end_round)
+
+    def answer(self, offered: Plan | None, claimed_round: int) -> Yes | _No:
+        """A repair that is under way has the rounds before `claimed_round`. Plans that must move are left as kept."""
+        planner, promise, deadline_s = self._planner, self.promise, self._ask.deadline_s
+        settings = planner.settings
+        if refusal := self.obstacle():
+            return _No(refusal)
+        delay, planned, end_round = max(0, claimed_round - planner.first_round), None, promise.end_round
+        if deadline_s is None:
+            planned = earliest(planner, replace(promise, end_round=0), self._horizon, ASAP._replace(delay=delay))
+        elif delay and claimed_round < end_round:
+            planned = most_destinations(planner, promise, ASAP._replace(delay=delay))
+        if planned and planned.destinations == promise.destinations:
+            promise.end_round, offered = planned.end_round, planned.plan
+        elif delay:
+            return _No(Refusal("no_plan_found", REPAIRING))
+        verdict = admit(planner, promise, offered)
+        if verdict.objection:
+            return _No(Refusal("policy", f"policy: {verdict.objection}"))
+        if not verdict:
+            return self._no_room(promise, deadline_s or promised_s_for(end_round, settings), verdict.proof)
+        as_asked = deadline_s is not None and promise.end_round == end_round_for(deadline_s, settings)
+        promised = replace(promise)
+        planner.withdraw(promise)
+        return Yes(deadline_s if deadline_s and as_asked else promised_s_for(promise.end_round, settings), promised)
 
     def _unable(self, promise: Promise) -> frozenset[int]:
         """The destinations that are down or full."""
-        planner = self._planner
+        planner, dataset = self._planner, promise.dataset
         return frozenset(
-            site for site in promise.destinations if site in planner.down or lacks_space(planner, promise.dataset, site)
+            site for site in promise.destinations if site in planner.down or lacks_space(planner, dataset, site)
         )
 
-    def _obstacle(self, promise: Promise) -> Refusal | None:
+    def obstacle(self) -> Refusal | None:
         """A reason to refuse that has nothing to do with the links."""
+        promise = self.promise
         planner, dataset, holdings = self._planner, promise.dataset, self._planner.holdings[promise.dataset.id]
         missing = dataset.whole
         for site, chunks in holdings.items():
@@ -104,38 +266,24 @@ class Answers:
             return Refusal("no_space", lacks_space(planner, dataset, site) or "")
         return None
 
-    def _no_room(self, promise: Promise, deadline_s: float, proof: CutProof | None) -> Refusal:
-        planner = self._planner
+    def _no_room(self, promise: Promise, deadline_s: float, proof: CutProof | None) -> _No:
+        planner, deadline = self._planner, format_time(deadline_s)
         if promise.end_round <= planner.first_round:
-            return Refusal("too_soon", f"nothing can be planned, sent and verified by {format_time(deadline_s)}")
+            return _No(Refusal("too_soon", f"nothing can be planned, sent and verified by {deadline}"))
         if not proof and (reason := lacks_time(planner, promise, deadline_s)):
-            return Refusal("no_plan_found", reason)
+            return _No(Refusal("no_plan_found", reason))
         window = planner.window(promise.end_round)
         cuts = [proof.cut] if proof else narrow_cuts(planner, promise, window, promise.dataset.whole)
-        proof = proof if proof and self._is_firm(proof) and self._covers(proof, deadline_s) else None
         if not cuts:
-            return Refusal(
-                "no_plan_found", f"no plan was found that reaches every destination by {format_time(deadline_s)}"
-            )
+            return _No(Refusal("no_plan_found", f"no plan was found that reaches every destination by {deadline}"))
         cut = cuts[0]
         reason = (
-            f"{self._describe(cut)} can take {format_size(cut.free_bytes)} more by {format_time(deadline_s)}, "
+            f"{self._describe(cut)} can take {format_size(cut.free_bytes)} more by {deadline}, "
             f"and this needs {format_size(cut.needed_bytes)}"
         )
         bottleneck = tuple(planner.backbone.ends[link] for link in cut.links)
-        if proof:
-            return Refusal("does_not_fit", reason, bottleneck, self._as_proof(proof))
-        return Refusal("no_plan_found", f"no plan was found: as things are booked, {reason}", bottleneck)
-
-    def _covers(self, proof: CutProof, deadline_s: float) -> bool:
-        """Its window must not lean on the horizon, which nobody can check."""
-        last_s = max([deadline_s, *(self._requests[id_].due_s for id_, _ in proof.claims)])
-        return last_s <= (proof.end_round + 2) * self._planner.settings.round_s
-
-    def _is_firm(self, proof: CutProof) -> bool:
-        """It rests on no fault, which may end at any moment, and claims no chunk that may have arrived unreported."""
-        current = not proof.claims or all(map(self._sites.is_current, proof.cut.inside))
-        return current and not any(map(self._capacity.is_impaired, proof.cut.links.tolist()))
+        unproved = Refusal("no_plan_found", f"no plan was found: as things are booked, {reason}", bottleneck)
+        return _No(unproved, proof, reason)
 
     def _describe(self, cut: Cut) -> str:
         """By the smaller side of the cut."""
@@ -145,28 +293,17 @@ class Answers:
         listed = ", ".join(names) if len(names) <= 5 else f"{', '.join(names[:4])} and {len(names) - 4} more sites"
         return f"the link {way} {listed}" if len(cut.links) == 1 else f"the {len(cut.links)} links {way} {listed}"
 
-    def _as_proof(self, proof: CutProof) -> Proof:
-        round_s = self._planner.settings.round_s
-        return Proof(
-            sites=tuple(sorted(self._names[site] for site in proof.cut.inside)),
-            start=as_datetime(self._planner.first_round * round_s),
-            end=as_datetime(proof.end_round * round_s),
-            bookable_bytes=proof.bookable_bytes,
-            needed_bytes=proof.cut.needed_bytes,
-            claims=tuple(Claim(*claim) for claim in proof.claims),
-        )
-
-    def _offer(self, promise: Promise) -> Offer | None:
-        planner, unable = self._planner, self._unable(promise)
+    def offer(self) -> tuple[Offer | None, list[Promise]]:
+        """What would fit instead, and the plans behind that."""
+        planner, promise, unable = self._planner, self.promise, self._unable(self.promise)
         later = None if unable else earliest(planner, promise, self._horizon, OFFER)
         fewer = most_destinations(planner, replace(promise, destinations=promise.destinations - unable), OFFER)
         later, fewer = (each if each and self._allowed(each) else None for each in (later, fewer))
-        if not (later or fewer):
-            return None
-        return Offer(
-            as_datetime(promised_s_for(self._remember(later).end_round, planner.settings)) if later else None,
-            tuple(sorted(self._names[site] for site in self._remember(fewer).destinations)) if fewer else (),
+        offer = Offer(
+            as_datetime(promised_s_for(later.end_round, planner.settings)) if later else None,
+            tuple(sorted(self._names[site] for site in fewer.destinations)) if fewer else (),
         )
+        return offer if later or fewer else None, [each for each in (later, fewer) if each]
 
     def _allowed(self, planned: Promise) -> bool:
         """An offer that a policy would refuse is no offer."""
@@ -174,12 +311,6 @@ class Answers:
         with self._planner.draft():
             self._planner.set_plan(promise, planned.plan)
             return objection(self._planner, promise) is None
-
-    def _remember(self, planned: Promise) -> Promise:
-        self._offers[_offer_key(planned)] = planned.plan
-        while len(self._offers) > MOST_OFFERS:
-            self._offers.popitem(last=False)
-        return planned
 
 
 def over_quota(ask: Ask, tenant: str, policy: Policy, owed_bytes: Mapping[str, int]) -> Refusal | None:
@@ -194,6 +325,6 @@ def over_quota(ask: Ask, tenant: str, policy: Policy, owed_bytes: Mapping[str, i
     )
 
 
-def _offer_key(promise: Promise) -> tuple[int, frozenset[int], int]:
+def _offer_key(promise: Promise) -> _OfferKey:
     """Without the dataset's id, so that the offer of a quote holds too. The checker sees to the rest."""
     return promise.dataset.chunks, promise.destinations, promise.end_round

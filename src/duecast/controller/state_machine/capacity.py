@@ -89,6 +89,20 @@ class ConfiguredRecord(Struct, frozen=True):
     payload_share: float
 
 
+def put_in_force(planner: Planner, link: int, record: LinkRecord, now_s: float) -> Rates:
+    """Gives the timetable the link's rates, and returns them as movers are told them."""
+    settings, backbone = planner.settings, planner.backbone
+    until_s = now_s + (settings.horizon_slots + 2) * settings.slot_s
+    declared = rates = record.rates(backbone.nominal_bps[link], now_s, until_s)
+    if not planner.down.isdisjoint((backbone.tails[link], backbone.heads[link])):
+        # A site that is down may be back in a slot. Until that is too late, its promises keep their bookings.
+        back_s = (planner.now_round + settings.rounds + 1) * settings.round_s
+        rates = ((0.0, 0), (back_s, rate_at(rates, back_s)), *(step for step in rates if step[0] > back_s))
+    if rates != planner.timetable.rates[link]:
+        planner.timetable.set_rates(link, rates)
+    return declared
+
+
 class Capacity:
     def __init__(self, planner: Planner, outbox: Outbox, saved: Mapping[str, bytes], now_s: float) -> None:
         self._planner, self._backbone, self._outbox = planner, planner.backbone, outbox
@@ -122,15 +136,7 @@ class Capacity:
 
     def try_out(self, link: int, record: LinkRecord, now_s: float) -> None:
         """Put a record in force without keeping it. The next `refresh` or `try_out` of the link replaces it."""
-        settings, backbone = self._planner.settings, self._backbone
-        until_s = now_s + (settings.horizon_slots + 2) * settings.slot_s
-        self.rates[link] = rates = record.rates(backbone.nominal_bps[link], now_s, until_s)
-        if not self._planner.down.isdisjoint((backbone.tails[link], backbone.heads[link])):
-            # A site that is down may be back in a slot. Until that is too late, its promises keep their bookings.
-            back_s = (self._planner.now_round + settings.rounds + 1) * settings.round_s
-            rates = ((0.0, 0), (back_s, rate_at(rates, back_s)), *(step for step in rates if step[0] > back_s))
-        if rates != self._planner.timetable.rates[link]:
-            self._planner.timetable.set_rates(link, rates)
+        self.rates[link] = put_in_force(self._planner, link, record, now_s)
 
     def refresh(self, now_s: float) -> None:
         """Follow the passing of time, and the sites that are down."""

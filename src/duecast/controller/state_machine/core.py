@@ -3,13 +3,13 @@
 import hashlib
 import sys
 from bisect import bisect_left
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
 from itertools import accumulate, islice
 from typing import NamedTuple
 
 import msgspec
 
-from duecast.controller.state_machine.answers import REPAIRING, Answers, Ask, over_quota
+from duecast.controller.state_machine.answers import Answers, Ask
 from duecast.controller.state_machine.capacity import Capacity
 from duecast.controller.state_machine.catalogue import Catalogue
 from duecast.controller.state_machine.declaring import Declaring, links_of
@@ -19,6 +19,7 @@ from duecast.controller.state_machine.records import Outbox, RequestRecord, chec
 from duecast.controller.state_machine.replanning import Replanner
 from duecast.controller.state_machine.requests import Requests, age_rank
 from duecast.controller.state_machine.sites import Sites
+from duecast.controller.state_machine.tasks import WAIT, Task, run_inline, steps_inline
 from duecast.controller.state_machine.terms import check_source, deadline_in, destinations_in
 from duecast.controller.state_machine.unacknowledged import Unacknowledged
 from duecast.controller.state_machine.views import request_view, timetable_view
@@ -32,8 +33,6 @@ from duecast.model.topology import Topology
 from duecast.model.units import as_datetime
 from duecast.planner.state import Planner
 
-LONG_REPAIR_S = 4.0
-"""A newcomer cannot wait for a repair that has taken this long. It gets the rounds that the repair cannot use."""
 MAX_PAGE_DESTINATIONS = 5000
 """A page of requests ends early once it shows this many destinations, since each takes time to describe."""
 QUOTE = "quote"
@@ -68,7 +67,10 @@ class Core:
         )
         self._warnings, self._losses = self._requests.warnings, self._requests.losses
         self._replanner = Replanner(planner, self._sites, self._capacity, self._orders, self._requests)
-        self._answers = Answers(planner, self._capacity, self._sites, self._requests.by_id)
+        self._answers = Answers(planner, self._capacity, self._sites, self._requests, self._replanner)
+        self._deciding: set[tuple[str, str]] = set()
+        """The tenants and keys of the submissions that are being answered."""
+        self._inline_replan: Iterator[None] | None = None
         self._requests.restore(saved, now_s)
         self._links.changed(self._capacity.touched, now_s)
         self._outbox.tell(now_s, "leader", f"term {term} takes over {len(planner.promises)} active requests")
@@ -82,30 +84,38 @@ class Core:
             self._replanner.note_fault()  # it may be the only copy, back again
         return view
 
-    def submit(self, submission: api.Submission, key: str, caller: api.Caller, now_s: float) -> api.RequestView:
+    def submit_task(
+        self, submission: api.Submission, key: str, caller: api.Caller, now_s: float
+    ) -> Task[api.RequestView]:
+        while (caller.tenant, key) in self._deciding:
+            yield WAIT
         body = msgspec.msgpack.encode(submission, order="deterministic")
         digest = hashlib.sha256(body).digest()
         if record := self._requests.by_key.get((caller.tenant, key)):
             if record.body not in (digest, body):
                 raise Conflict(f"Idempotency-Key: {key!r} was used for {record.id}, which asked for something else")
-            return self._answer_again(record, now_s)
+            return self._answer_again(record, self.planner.now_s)
         if self._requests.active_count[caller.tenant] >= (limit := self.planner.settings.policy.max_active):
             raise Conflict(f"tenant {caller.tenant} has {limit} active requests; wait, or raise policy.max_active")
         published = self._catalogue.find(submission.dataset, caller.tenant)
         source = published.publication(caller.tenant).source
         self._catalogue.check_reported(published, source)
-        dataset, id_ = published.dataset, self._requests.next_id()
-        names = destinations_in(submission, source, self._topology)
-        ask = Ask(id_, dataset, frozenset(self._number[name] for name in names), deadline_in(submission, now_s))
-        answer = self._answer(ask, caller, now_s, dry_run=False)
+        dataset, names = published.dataset, destinations_in(submission, source, self._topology)
+        ask = Ask(dataset, frozenset(self._number[name] for name in names), deadline_in(submission, now_s))
+        self._deciding.add((caller.tenant, key))
+        try:
+            answer = yield from self._answers.answer(ask, caller.tenant)
+        finally:
+            self._deciding.remove((caller.tenant, key))
+        id_, now_s = self._requests.next_id(), self.planner.now_s
         record = RequestRecord(id_, key, digest, caller, dataset, source, names, now_s, ask.deadline_s or now_s)
         record.labels = submission.labels
         if isinstance(answer, api.Refusal):
             record.state, record.refusal, record.ended_s = "refused", answer, now_s
         else:
-            record.promised_s, record.deadline_s = answer, ask.deadline_s or answer
+            record.promised_s, record.deadline_s = answer.promised_s, ask.deadline_s or answer.promised_s
             self._replanner.note_promise()
-            self._catalogue.note_sites(published, names)
+            self._catalogue.note_sites(self._catalogue.by_id[dataset.id], names)
         self._requests.add(record, now_s)
         return self.request(id_, now_s)
 
@@ -118,25 +128,15 @@ class Core:
             raise Unavailable("the leader has changed, and is asking the sites whether this copy has landed")
         return self.request(record.id, now_s)
 
-    def quote(self, question: api.Question, caller: api.Caller, now_s: float) -> api.Quote:
+    def quote_task(self, question: api.Question, caller: api.Caller, now_s: float) -> Task[api.Quote]:
         check_source(self._topology, question.source, "source")
         size_bytes, names = question.size_bytes, destinations_in(question, question.source, self._topology)
         dataset = described(QUOTE, QUOTE, size_bytes, question.files, self.planner.settings.chunk_bytes)
-        ask = Ask(QUOTE, dataset, frozenset(self._number[name] for name in names), deadline_in(question, now_s))
-        self.planner.hold(source := self._number[question.source], QUOTE, dataset.whole, landed=True)
-        try:
-            answer = self._answer(ask, caller, now_s, dry_run=True)
-        finally:
-            self.planner.hold(source, QUOTE, 0)
-        return api.Quote(None, answer) if isinstance(answer, api.Refusal) else api.Quote(as_datetime(answer))
-
-    def _answer(self, ask: Ask, caller: api.Caller, now_s: float, *, dry_run: bool) -> float | api.Refusal:
-        if not self.takes_newcomers(now_s):
-            raise Unavailable(REPAIRING)
-        self.planner.advance(now_s)
-        claimed_round = 0 if self.settled else self._replanner.claimed_round(now_s)
-        refusal = over_quota(ask, caller.tenant, self.planner.settings.policy, self._requests.owed_bytes)
-        return refusal or self._answers.answer(ask, dry_run=dry_run, claimed_round=claimed_round)
+        sites, source = frozenset(self._number[name] for name in names), self._number[question.source]
+        answer = yield from self._answers.answer(
+            Ask(dataset, sites, deadline_in(question, now_s), source), caller.tenant
+        )
+        return api.Quote(None, answer) if isinstance(answer, api.Refusal) else api.Quote(as_datetime(answer.promised_s))
 
     def cancel(self, request_id: str, caller: api.Caller, now_s: float) -> api.RequestView:
         record = self._record(request_id)
@@ -147,10 +147,10 @@ class Core:
             raise Conflict(f"request {record.id} is {record.state.replace('_', ', ')}, so there is nothing to cancel")
         return self.request(record.id, now_s)
 
-    def declare(self, change: api.CapacityChange, caller: api.Caller, now_s: float) -> api.CapacityAnswer:
-        self.planner.advance(now_s)
+    def declare_task(self, change: api.CapacityChange, caller: api.Caller, now_s: float) -> Task[api.CapacityAnswer]:
         declaring = Declaring(self.planner, self._capacity, change, now_s)
-        answer = declaring.decide()
+        answer = yield from declaring.decide(self._answers.paused)
+        now_s = self.planner.now_s
         if answer.applied:
             about = {"link": (change.a, change.b)} if change.b else {"site": change.a}
             self._outbox.tell(now_s, "capacity_declared", declaring.describe(), who=caller.name, **about)
@@ -163,6 +163,31 @@ class Core:
         self._catalogue.remove_replica(
             self._catalogue.find(dataset, caller.tenant, of_anyone=True), site, caller, now_s
         )
+
+    # The same tasks and the replan, with their searches run here and now. For simulations and tests.
+
+    def submit(self, submission: api.Submission, key: str, caller: api.Caller, now_s: float) -> api.RequestView:
+        self.advance(now_s)
+        return run_inline(self.submit_task(submission, key, caller, now_s), self.planner)
+
+    def quote(self, question: api.Question, caller: api.Caller, now_s: float) -> api.Quote:
+        self.advance(now_s)
+        return run_inline(self.quote_task(question, caller, now_s), self.planner)
+
+    def declare(self, change: api.CapacityChange, caller: api.Caller, now_s: float) -> api.CapacityAnswer:
+        self.advance(now_s)
+        return run_inline(self.declare_task(change, caller, now_s), self.planner)
+
+    def work(self, now_s: float) -> bool:
+        """One small step of a replan. Returns False when there is nothing to do."""
+        self.advance(now_s)
+        if self._inline_replan is None:
+            if (task := self.replan_task(now_s)) is None:
+                return False
+            self._inline_replan = steps_inline(task, self.planner)
+        if next(self._inline_replan, True):
+            self._inline_replan = None
+        return True
 
     # Reports from movers, and the passing of time.
 
@@ -207,10 +232,14 @@ class Core:
         self._requests.decide_inherited(now_s)
         self._warnings.tick(now_s, delay_s)
 
-    def work(self, now_s: float) -> bool:
-        """One small step of a replan. Returns False when there is nothing to do."""
+    def advance(self, now_s: float) -> None:
+        """Tasks read the time from the planner, so call this before one is resumed."""
         self.planner.advance(now_s)
-        return self._replanner.step(now_s)
+
+    def replan_task(self, now_s: float) -> Task[None] | None:
+        """A replan, if one is due. It must end before the next is asked for."""
+        self.advance(now_s)
+        return self._replanner.begin()
 
     @property
     def settled(self) -> bool:
@@ -218,9 +247,7 @@ class Core:
         return not self._replanner.repairing
 
     def takes_newcomers(self, now_s: float) -> bool:
-        """A new leader's wait for the sites counts towards a long repair, as its callers have waited too."""
-        overdue = now_s - self._replanner.repairing_since_s >= LONG_REPAIR_S
-        return self.settled or (overdue and not self._sites.awaited)
+        return self._replanner.takes_newcomers(now_s)
 
     def last_call_is_put_off(self, request_id: str) -> bool:
         """It must not be shown meanwhile, since it would look safe."""

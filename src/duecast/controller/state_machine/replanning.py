@@ -1,18 +1,37 @@
-"""The replan: at the start of every slot, and at once after a fault. It runs in small steps, between the answers."""
+"""The replan: at the start of every slot, and at once after a fault.
+
+The leader reconciles the plans with what the sites hold, in small steps between the answers. Repairs and backfill are
+searches, so a worker runs them. The leader commits a repair one promise at a time, as the worker proposes them.
+"""
 
 import math
-from collections.abc import Iterable, Iterator
+from collections.abc import Generator, Iterable
+from functools import partial
 
 from duecast.controller.state_machine.capacity import Capacity
 from duecast.controller.state_machine.order_book import OrderBook
 from duecast.controller.state_machine.requests import Requests
 from duecast.controller.state_machine.sites import Sites
-from duecast.planner.backfill.fetches import claim_space, fill
+from duecast.controller.state_machine.tasks import Found, Search, ShouldStop, Task, search
+from duecast.planner.backfill.fetches import Fill, claim_space, fill
+from duecast.planner.backfill.packing import Packing
 from duecast.planner.backfill.spreading import is_quiet
 from duecast.planner.repair.improving import improve
-from duecast.planner.repair.replan import find_damaged, is_hopeless, release, repair, still_promised
+from duecast.planner.repair.replan import (
+    find_damaged,
+    is_hopeless,
+    release,
+    repair,
+    still_promised,
+)
 from duecast.planner.state import Planner
+from duecast.planner.timetable.table import Limit
 from duecast.planner.validation import totals_problem
+
+LONG_REPAIR_S = 4.0
+"""A newcomer cannot wait for a repair that has taken this long. It gets the rounds that the repair cannot use."""
+MAX_REPAIRS = 4
+"""In one replan. A repair is run again if a step of it no longer fitted when it reached the leader."""
 
 
 class Replanner:
@@ -21,12 +40,11 @@ class Replanner:
     ) -> None:
         self._planner, self._sites, self._capacity = planner, sites, capacity
         self._orders, self._requests = orders, requests
-        self._steps: Iterator[None] | None = None
         self._slot: int | None = None
         """In which the last replan began."""
         self._faults = self._faults_repaired = 0
-        self._now_s, self._newcomer = 0.0, False
-        self.repairing_since_s = math.inf
+        self._newcomer = False
+        self._repairing_since_s = math.inf
         self._depleted: set[str] = set()
         self._claimed_round: int | None = None
         self.note_fault()  # the last leader may have died in the middle of a repair
@@ -35,6 +53,12 @@ class Replanner:
     def repairing(self) -> bool:
         """Damaged promises have first claim, so newcomers should wait."""
         return self._faults_repaired < self._faults
+
+    def takes_newcomers(self, now_s: float) -> bool:
+        """A new leader's wait for the sites counts towards a long repair, as its callers have waited too."""
+        if self.repairing:
+            self._repairing_since_s = min(self._repairing_since_s, now_s)
+        return not self.repairing or (now_s - self._repairing_since_s >= LONG_REPAIR_S and not self._sites.awaited)
 
     def note_fault(self, depleted: Iterable[str] = ()) -> None:
         """Also for a recovery, which may save destinations that were given up. Some datasets may have lost chunks."""
@@ -56,57 +80,89 @@ class Replanner:
         """On a quiet backbone its work ahead should not wait for the next slot. A busy one has enough to do."""
         self._newcomer |= is_quiet(self._planner)
 
-    def step(self, now_s: float) -> bool:
-        """Returns whether there was anything to do."""
-        self._now_s = now_s
+    def begin(self) -> Task[None] | None:
+        """A replan, if one is due. It must end before the next is asked for."""
+        planner = self._planner
+        slot = planner.now_round // planner.settings.rounds
         if self.repairing:
-            self.repairing_since_s = min(self.repairing_since_s, now_s)
-        if self._requests.losses.step():  # a plan must be looked at before a repair replaces it
-            return True
-        if self._steps is None:
-            slot = self._planner.now_round // self._planner.settings.rounds
-            if self._sites.awaited or (slot == self._slot and not self.repairing and not self._newcomer):
-                return False
-            self._steps = self._replan(routine=slot != self._slot)
-            self._slot, self._newcomer = slot, False
-        if next(self._steps, True):
-            self._steps = None
-        return True
+            self._repairing_since_s = min(self._repairing_since_s, planner.now_s)
+        if self._sites.awaited or (slot == self._slot and not self.repairing and not self._newcomer):
+            return None
+        routine, self._slot, self._newcomer = slot != self._slot, slot, False
+        return self._replan(routine=routine)
 
-    def _replan(self, *, routine: bool) -> Iterator[None]:
-        planner, orders, faults = self._planner, self._orders, self._faults
-        rounds, began_s, losses = planner.settings.rounds, self._now_s, self._requests.losses
-        self._capacity.refresh(self._now_s)
+    def _replan(self, *, routine: bool) -> Task[None]:
+        planner, began_s = self._planner, self._planner.now_s
+        yield from self._repair()
+        yield None
+        yield from self._backfill(began_s)
+        yield None
+        if routine:
+            self._requests.forget_old(planner.now_s)
+            planner.prices.learn(planner.timetable, planner.promises.values(), planner.first_round)
+            if planner.prices.congestion > 0.2 and not self.repairing:
+                yield from self._commit_steps(Search[None](_improve), Limit.BOOKABLE)
+
+    def _repair(self) -> Task[None]:
+        planner, faults, losses = self._planner, self._faults, self._requests.losses
+        self._capacity.refresh(planner.now_s)
+        yield from self._attribute_losses()
         damaged = yield from losses.before_repair()
         stale, self._sites.stale_datasets = self._sites.stale_datasets, set()
         yield from release(planner, stale)
-        yield from repair(planner, after_fault=faults > self._faults_repaired)
+        for _ in range(MAX_REPAIRS if find_damaged(planner) else 0):
+            repairs = Search[None](partial(_repair, faults > self._faults_repaired))
+            if (yield from self._commit_steps(repairs, Limit.CAPACITY)):
+                break
+            self.note_fault()  # so that newcomers stay out of the next one's way
         strained = yield from losses.after_repair()
-        self._requests.warnings.review(damaged, strained, self._now_s)
+        self._requests.warnings.review(damaged, strained, planner.now_s)
         self._faults_repaired = faults
         if not self.repairing:
-            self.repairing_since_s, self._depleted = math.inf, set()
-        if problem := totals_problem(planner.timetable, planner.site_time, planner.settings, planner.promises.values()):
-            raise AssertionError(problem)
-        yield
-        # One round past the slot, so that links stay busy while the next replan runs.
-        ahead = yield from fill(planner, (planner.now_round // rounds + 1) * rounds + 1, orders.fill.packing)
+            self._repairing_since_s, self._depleted = math.inf, set()
+
+    def _attribute_losses(self) -> Task[None]:
+        """What a fault took from a plan must be recorded before a repair replaces that plan."""
+        while self._requests.losses.step():
+            yield None
+
+    def _commit_steps(self, search: Search[None], limit: Limit) -> Task[bool]:
+        """Commits each step that the search proposes, if it still fits. Returns whether all did."""
+        all_fitted = True
+        while not isinstance(proposal := (yield search), Found):
+            yield from self._attribute_losses()
+            with self._planner.draft() as draft:
+                all_fitted &= self._planner.propose(draft, proposal, limit, may_give_up=limit is Limit.CAPACITY)
+        return all_fitted
+
+    def _backfill(self, began_s: float) -> Task[None]:
+        planner, orders, rounds = self._planner, self._orders, self._planner.settings.rounds
+        found = yield from search(Search[Fill](partial(_backfill, orders.fill.packing)))
+        ahead = found.value
         claim_space(planner, ahead)
         orders.reach_round = planner.now_round + planner.settings.ahead_slots * rounds
         near = [promise for promise in planner.promises.values() if promise.plan.first_round < orders.reach_round]
         for promise in still_promised(planner, near):
             orders.list_bookings(promise)
-            yield
+            yield None
         for dataset, relays in ahead.relays.items():
             for record in self._requests.active.get(dataset, ())[:1]:
                 orders.pin(record.dataset, relays)
         orders.work_ahead(ahead, began_s)
-        losses.orders_reach(orders.reach_round)
-        yield
-        if routine:
-            self._requests.forget_old(self._now_s)
-            planner.prices.learn(planner.timetable, planner.promises.values(), planner.first_round)
-            for _ in improve(planner):
-                if self.repairing:
-                    break
-                yield
+        self._requests.losses.orders_reach(orders.reach_round)
+
+
+def _repair(after_fault: bool, planner: Planner, _: ShouldStop) -> Generator[None, None, None]:
+    yield from repair(planner, after_fault=after_fault)
+
+
+def _improve(planner: Planner, _: ShouldStop) -> Generator[None, None, None]:
+    yield from improve(planner)
+
+
+def _backfill(packing: Packing | None, planner: Planner, _: ShouldStop) -> Generator[None, None, Fill]:
+    """Up to one round past the slot, so that links stay busy while the next replan runs."""
+    if problem := totals_problem(planner.timetable, planner.site_time, planner.settings, planner.promises.values()):
+        raise AssertionError(problem)
+    rounds = planner.settings.rounds
+    return fill(planner, (planner.now_round // rounds + 1) * rounds + 1, packing)

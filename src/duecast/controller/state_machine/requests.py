@@ -223,7 +223,7 @@ class Requests:
             if record.id in checked_for and site in record.waiting:
                 at_s = max(record.submitted_s, min(holding.landed_s or now_s, now_s))
                 self.warnings.landed(record, site, at_s, now_s)
-                self._planner.promises[record.id].destinations -= {self._number[site]}
+                self._planner.complete(self._planner.promises[record.id], self._number[site])
                 self._sites.stale_datasets.add(dataset)
                 self._owe(record, site, -1)
                 self._save(record)

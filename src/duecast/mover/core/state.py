@@ -260,6 +260,7 @@ class MoverCore:
     def _tidy(self, orders: Orders) -> None:
         duties = {duty.dataset.id: duty.dataset for duty in orders.duties}
         self._removals = removals = set(orders.removals) - self._promised.keys() if self._fresh else set()
+        self._changed |= removals - self.stocks.keys()  # the leader waits to hear that nothing is left of them
         for dataset, stock in list(self.stocks.items()):
             stock.checked_for = stock.checked_for.intersection(self._promised.get(dataset, ()))
             unwanted = dataset in removals if stock.stored and stock.stored.kept else dataset not in duties

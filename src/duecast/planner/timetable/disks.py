@@ -41,30 +41,30 @@ class Disks:
         """It only reads the planner's plans, holdings and landed datasets. Call `note_change` when they change."""
         self._heads, self._plans, self._holdings, self._landed = heads, plans, holdings, landed
         self._has_bucket = [site.upload is not None for site in topology.sites]
-        self._free = [UNLIMITED_SPACE] * len(topology.sites)
-        self._block_bytes = [1] * len(topology.sites)
+        self.free = [UNLIMITED_SPACE] * len(topology.sites)
+        self.block_bytes = [1] * len(topology.sites)
         self._limited: set[int] = set()
-        self._allocated: dict[tuple[str, int], Space] = {}
-        self._backfill: dict[str, Holdings] = {}
+        self.allocated: dict[tuple[str, int], Space] = {}
+        self.backfill: dict[str, Holdings] = {}
         """For each dataset, the chunks that each site's orders let it fetch without a booking."""
         self._claims: dict[str, dict[int, Space]] = {}
-        self._room = np.array(self._free, np.int64)
+        self._room = np.array(self.free, np.int64)
         self._stale: set[str] = set()
 
     def set_free(self, site: int, free: Space, block_bytes: int) -> None:
-        if free != self._free[site]:
-            self._room[site] += np.subtract(free, self._free[site])
-            self._free[site] = free
+        if free != self.free[site]:
+            self._room[site] += np.subtract(free, self.free[site])
+            self.free[site] = free
             (self._limited.discard if free == UNLIMITED_SPACE else self._limited.add)(site)
-        if block_bytes != self._block_bytes[site]:
-            self._block_bytes[site] = block_bytes
+        if block_bytes != self.block_bytes[site]:
+            self.block_bytes[site] = block_bytes
             self._stale.update(dataset for dataset, claims in self._claims.items() if site in claims)
 
     def set_allocated(self, site: int, dataset: str, allocated: Space | None) -> None:
-        if self._allocated.pop((dataset, site), None) != allocated:
+        if self.allocated.pop((dataset, site), None) != allocated:
             self.note_change(dataset)
         if allocated:
-            self._allocated[dataset, site] = allocated
+            self.allocated[dataset, site] = allocated
 
     def note_change(self, dataset: str) -> None:
         if dataset in self._plans or dataset in self._claims:
@@ -94,7 +94,7 @@ class Disks:
         if not self._limited:
             return np.zeros(len(self._room), np.bool_)
         room, footprint = np.maximum(0, self.room()), chunks_footprint(dataset, dataset.whole)
-        needed_bytes = footprint.content_bytes + footprint.inodes * np.array(self._block_bytes)
+        needed_bytes = footprint.content_bytes + footprint.inodes * np.array(self.block_bytes)
         short: Bools = (room[:, BYTES] < needed_bytes) | (room[:, INODES] < footprint.inodes)
         claims = self._claims.get(dataset.id, {})
         for site in claims.keys() | self._holdings.get(dataset.id, {}).keys():
@@ -102,22 +102,25 @@ class Disks:
             short[site] = more.size_bytes > room[site, BYTES] or more.inodes > room[site, INODES]
         return short
 
+    def set_backfill(self, backfill: dict[str, Holdings]) -> None:
+        for dataset in self.backfill.keys() | backfill.keys():
+            self.note_change(dataset)
+        self.backfill = backfill
+
     def claim_backfill(self, wanted: Mapping[str, Holdings]) -> set[tuple[str, int]]:
         """Replace the claims of all backfill. Returns each (dataset, site) that is refused for lack of room."""
-        earlier, self._backfill = self._backfill, {}
-        for dataset in earlier:
-            self.note_change(dataset)
+        self.set_backfill({})
         self._settle()
         refused = set()
         for id_, fetches in wanted.items():
             if plans := self._plans.get(id_):
                 claims = self._claims.get(id_, {})
-                self._backfill[id_] = fetches
+                self.backfill[id_] = fetches
                 for site, claim in self._claims_of(plans).items():
                     more = _less(claim, claims.get(site, NOTHING))
                     if more != NOTHING and (np.array(more) > np.maximum(0, self._room[site])).any():
                         refused.add((id_, site))
-                self._backfill[id_] = {site: chunks for site, chunks in fetches.items() if (id_, site) not in refused}
+                self.backfill[id_] = {site: chunks for site, chunks in fetches.items() if (id_, site) not in refused}
                 self._stale.add(id_)
                 self._settle()
         return refused
@@ -142,7 +145,7 @@ class Disks:
 
     def _claims_of(self, plans: DatasetPlans) -> dict[int, Space]:
         dataset, destinations = plans.dataset, set[int]()
-        coming = defaultdict(int, self._backfill.get(dataset.id, {}))
+        coming = defaultdict(int, self.backfill.get(dataset.id, {}))
         for promise in plans.promises:
             destinations |= promise.destinations
             for link, chunks in promise.plan.routes.items():
@@ -157,14 +160,14 @@ class Disks:
         peak = (
             chunks_footprint(dataset, dataset.whole) if self._has_bucket[site] else peak or landing_footprint(dataset)
         )
-        needed, allocated = peak.on(self._block_bytes[site]), self._allocated.get((dataset.id, site))
+        needed, allocated = peak.on(self.block_bytes[site]), self.allocated.get((dataset.id, site))
         if allocated is None and (held := self._holdings.get(dataset.id, {}).get(site)):
             allocated = Space(dataset.bytes_in(held), 0)
         return _less(needed, allocated) if allocated else needed
 
     def _chunks_claim(self, site: int, dataset: Dataset, coming: Chunks) -> Space:
         lacking = coming & ~self._holdings.get(dataset.id, {}).get(site, 0)
-        return chunks_footprint(dataset, lacking).on(self._block_bytes[site]) if lacking else NOTHING
+        return chunks_footprint(dataset, lacking).on(self.block_bytes[site]) if lacking else NOTHING
 
 
 def _less(space: Space, other: Space) -> Space:

@@ -37,7 +37,7 @@ class SiteTime:
         self.limited: set[int] = set()
         """The sites at which some work takes time."""
         for site, speeds in enumerate(self.speeds):
-            self._count_on(site, speeds)
+            self.count_on(site, speeds)
         self._now_step = self._origin = 0
         self.booked = np.zeros((len(self._sites), 0), np.int32)
         """The share of each step at each site. Steps before `_origin` are forgotten."""
@@ -50,9 +50,9 @@ class SiteTime:
         last = self._measured.get(site)
         if last is None or (last != measured and _differ(last, measured)):
             self._measured[site] = measured
-            self._count_on(site, self._sites[site].declared_speeds.lower(measured).otherwise(ASSUMED_SPEEDS))
+            self.count_on(site, self._sites[site].declared_speeds.lower(measured).otherwise(ASSUMED_SPEEDS))
 
-    def _count_on(self, site: int, speeds: Speeds) -> None:
+    def count_on(self, site: int, speeds: Speeds) -> None:
         self.speeds[site], self._relaying[site] = speeds, self._shares(speeds.sending_s(0))
         is_limited = self._sites[site].upload or any(speed and speed < math.inf for speed in astuple(speeds))
         (self.limited.add if is_limited else self.limited.discard)(site)

@@ -1,0 +1,322 @@
+"""The planning workers of one controller: their replicas, who gets one next, and what happens when one fails.
+
+The naive way is to search on the thread that commits. Then every caller waits for every other caller's search, and
+for repairs, and no bound on the wait can be given. So, as in Nomad, searches run in other processes, each on a replica
+of the planner, and the leader only validates what they propose.
+
+- **Replicas.** The pool follows the live state machine, on a standby too. Every worker gets the same stream of updates,
+  and all that are outstanding before each search, so a search sees everything that was decided before it began.
+- **Fairness.** Each caller has a queue. A free worker goes to the replan, and otherwise to the caller who has the
+  fewest. No caller may take the last free one, so a flood leaves a worker idle for whoever comes next.
+- **Floods.** A search that would wait too long behind its own caller's other searches is turned away at once.
+- **Failures.** The search of a worker that dies runs again elsewhere. One that falls silent is raced by a second,
+  and the first of the two to speak keeps the search. A worker holds nothing that is not in the leader.
+"""
+
+import asyncio
+import logging
+import math
+import os
+import pickle
+import signal
+import socket
+import sys
+import time
+from collections import deque
+from collections.abc import Callable, Hashable
+from contextlib import suppress
+from dataclasses import dataclass, field
+
+from duecast.controller import timing
+from duecast.controller.errors import Busy, Failed
+from duecast.controller.planning import worker as protocol
+from duecast.controller.state_machine.tasks import Found, Search
+from duecast.net.tasks import first_to_end
+from duecast.planner.replica import Feed
+from duecast.planner.state import Planner
+
+log = logging.getLogger(__name__)
+
+REPLAN = None
+"""Stands for the caller of the controller's own searches."""
+WATCH_S = 0.1
+SILENT_S = 5 * protocol.PROGRESS_S
+"""A search whose worker has said nothing for this long is given to a second worker as well."""
+HUNG_S = 15.0
+"""A worker that has said nothing for this long in a search is killed."""
+MAX_BACKLOG_BYTES = 256 << 20
+"""A worker that leaves this much unread is killed. Its successor gets a snapshot instead."""
+MAX_DEATHS = 3
+"""A search that has outlived this many workers is taken to be what kills them."""
+RESPAWN_S = 0.5
+
+
+def default_size() -> int:
+    """One worker for each core. Two at least, so that one caller never has them all."""
+    return max(2, len(os.sched_getaffinity(0)))
+
+
+@dataclass(eq=False)
+class Job:
+    """One search. `deliver` gets its proposals and then its result, or an error instead of the result."""
+
+    caller: Hashable
+    search: Search[object]
+    deadline_s: float
+    """On the monotonic clock. The search is cut short there, and gives its result for having found nothing."""
+    deliver: Callable[[object], None]
+    workers: list["_Worker"] = field(default_factory=list)
+    begun: bool = False
+    deaths: int = 0
+
+
+@dataclass(eq=False)
+class _Worker:
+    pid: int
+    writer: asyncio.StreamWriter
+    updates: list[bytes] = field(default_factory=list)
+    """Those that it has not been sent yet."""
+    loaded: bool = False
+    """It has been sent a whole snapshot."""
+    job: Job | None = None
+    """What it is searching for. Unless it is among the job's workers, nobody wants the result any more."""
+    began_s: float = 0.0
+    heard_s: float = 0.0
+
+    def flush(self) -> None:
+        if self.updates and not self.writer.is_closing():
+            self.writer.write(b"".join(self.updates))
+        self.updates.clear()
+
+    def kill(self) -> None:
+        if not self.writer.is_closing():  # while its socket is open it lives, so the number is still its own
+            with suppress(ProcessLookupError):
+                os.kill(self.pid, signal.SIGKILL)
+            self.writer.transport.abort()
+
+
+@dataclass
+class _Queue:
+    """One caller's searches."""
+
+    waiting: deque[Job] = field(default_factory=deque)
+    running: int = 0
+    usual_s: float = 0.0
+    """A moving average of the time that its searches take."""
+
+
+class Pool:
+    def __init__(self, size: int, now_s: Callable[[], float]) -> None:
+        self._size, self._now_s = size, now_s
+        self._feed: Feed | None = None
+        self.started = asyncio.Event()
+        """The fork server has loaded the planner, so workers can be had at once."""
+        self._followed = asyncio.Event()
+        self._workers: list[_Worker] = []
+        self._idle: list[_Worker] = []
+        """The one that searched last is at the end and goes first, since it has the fewest updates to catch up on."""
+        self._queues: dict[Hashable, _Queue] = {}
+        """The caller who was served longest ago comes first."""
+        self._loading = asyncio.Lock()
+
+    @property
+    def pids(self) -> list[int]:
+        """Of the workers that could run a search."""
+        return [worker.pid for worker in self._workers if worker.loaded]
+
+    @property
+    def waiting(self) -> int:
+        return sum(len(queue.waiting) for queue in self._queues.values())
+
+    def follow(self, planner: Planner) -> None:
+        """From now on, search on replicas of this planner. Workers that hold another's are replaced."""
+        if self._feed is None or self._feed.planner is not planner:
+            for worker in self._workers if self._feed else ():
+                worker.kill()
+            self._feed = Feed(planner)
+            self._followed.set()
+
+    def has_backlog(self, caller: Hashable) -> bool:
+        return caller in self._queues and bool(self._queues[caller].waiting)
+
+    def start(self, job: Job, *, again: bool = False) -> None:
+        """A search that is run `again` has had its wait already, and goes before its caller's others."""
+        queue = self._queues.setdefault(job.caller, _Queue())
+        (queue.waiting.appendleft if again else queue.waiting.append)(job)
+        self._dispatch()
+        self._shed(job.caller)
+
+    def cancel(self, job: Job) -> None:
+        """Nothing more is delivered for it."""
+        with suppress(KeyError, ValueError):
+            self._queues[job.caller].waiting.remove(job)
+        for worker in job.workers if job.deadline_s == math.inf else ():
+            worker.kill()
+        job.workers = []
+
+    # Who goes next.
+
+    def _dispatch(self) -> None:
+        while self._idle and (caller := self._next_caller()):
+            queue = self._queues[caller[0]] = self._queues.pop(caller[0])
+            self._assign(queue.waiting.popleft(), self._idle.pop())
+
+    def _next_caller(self) -> tuple[Hashable] | None:
+        spare = len(self._idle) > 1
+        callers = [
+            (caller is not REPLAN, queue.running, position, caller)
+            for position, (caller, queue) in enumerate(self._queues.items())
+            if queue.waiting and (spare or not queue.running)
+        ]
+        return min(callers)[3:] if callers else None
+
+    def _assign(self, job: Job, worker: _Worker) -> None:
+        worker.job, worker.began_s = job, time.monotonic()
+        worker.heard_s = worker.began_s
+        job.workers.append(worker)
+        job.begun = True
+        self._queues[job.caller].running += 1
+        self._take_updates()
+        worker.updates.append(protocol.frame(protocol.Run(job.search, self._now_s(), job.deadline_s - worker.began_s)))
+        worker.flush()
+
+    def _shed(self, caller: Hashable) -> None:
+        """Turn away the newest of a caller's searches, until the rest can all begin in time."""
+        queue, rivals = self._queues[caller], sum(bool(each.waiting or each.running) for each in self._queues.values())
+        share = max(1, self._size - 1) / max(1, rivals)
+        while caller is not REPLAN and (len(queue.waiting) - 1) * queue.usual_s > timing.QUEUE_S * share:
+            queue.waiting.pop().deliver(Busy("this token asks more than its share of the planner can answer"))
+
+    # What workers say.
+
+    def _hear(self, worker: _Worker, message: object) -> None:
+        job, worker.heard_s = worker.job, time.monotonic()
+        assert job, "a worker speaks only of its search"
+        wanted = worker in job.workers
+        if wanted:
+            job.workers = [worker]
+        if isinstance(message, Found | protocol.Crashed):
+            self._release(worker)
+        if isinstance(message, protocol.Crashed):
+            message = Failed(f"the search failed with {message.error}, and nothing was saved; see the controller's log")
+        elif isinstance(message, Found):
+            self._idle.append(worker)
+            self._dispatch()
+            self._shed(job.caller)
+        if wanted and not isinstance(message, protocol.Progress):
+            job.deliver(message)
+
+    def _release(self, worker: _Worker) -> None:
+        if job := worker.job:
+            queue, took_s = self._queues[job.caller], time.monotonic() - worker.began_s
+            queue.running, queue.usual_s = queue.running - 1, queue.usual_s + (took_s - queue.usual_s) / 8
+            job.workers, worker.job = [each for each in job.workers if each is not worker], None
+
+    def _bury(self, worker: _Worker) -> None:
+        worker.kill()
+        self._workers.remove(worker)
+        with suppress(ValueError):
+            self._idle.remove(worker)
+        orphan = worker.job if worker.job and worker.job.workers == [worker] else None
+        self._release(worker)
+        if orphan:
+            log.warning("planning worker %d ended in the middle of a search", worker.pid)
+            orphan.deaths += 1
+            if orphan.deaths < MAX_DEATHS or orphan.caller is REPLAN:
+                self.start(orphan, again=True)
+            else:
+                orphan.deliver(Busy("the planning workers keep ending"))
+
+    # The processes.
+
+    async def run(self) -> None:
+        """Keeps the workers running until it is cancelled."""
+        while True:
+            ours, theirs = socket.socketpair()
+            with ours:
+                with theirs:
+                    command = "-m", protocol.__name__, str(theirs.fileno())
+                    server = await asyncio.create_subprocess_exec(sys.executable, *command, pass_fds=[theirs.fileno()])
+                try:
+                    await first_to_end(server.wait(), self._watch(), *(self._keep(ours) for _ in range(self._size)))
+                finally:
+                    with suppress(ProcessLookupError):
+                        server.kill()
+                    await server.wait()
+            log.warning("the planning workers' fork server ended, and is started again")
+            await asyncio.sleep(RESPAWN_S)
+
+    async def _keep(self, fork_server: socket.socket) -> None:
+        """Keeps one worker running."""
+        while True:
+            ours, theirs = socket.socketpair()
+            with theirs, suppress(ConnectionError):
+                socket.send_fds(fork_server, [b"+"], [theirs.fileno()])
+            reader, writer = await asyncio.open_unix_connection(sock=ours, limit=1 << 20)
+            began_s = time.monotonic()
+            try:
+                with suppress(ConnectionError, asyncio.IncompleteReadError):
+                    await self._serve(reader, writer)
+            finally:
+                writer.transport.abort()
+            await asyncio.sleep(began_s + RESPAWN_S - time.monotonic())
+
+    async def _serve(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        async def receive() -> object:
+            (size,) = protocol.LENGTH.unpack(await reader.readexactly(protocol.LENGTH.size))
+            return pickle.loads(await reader.readexactly(size))
+
+        ready = await receive()
+        assert isinstance(ready, protocol.Ready)
+        self.started.set()
+        await self._followed.wait()
+        async with self._loading:  # one at a time, so that the first is ready soon and the thread stays free
+            self._workers.append(worker := _Worker(ready.pid, writer))
+            try:
+                await self._load(worker)
+            except BaseException:
+                self._bury(worker)
+                raise
+        try:
+            while True:
+                self._hear(worker, await receive())
+        finally:
+            self._bury(worker)
+
+    async def _load(self, worker: _Worker) -> None:
+        """Sends a snapshot in slices. Updates go on meanwhile, and each is at least as new as what came before it."""
+        assert self._feed
+        for part in self._feed.snapshot():
+            self._take_updates()
+            worker.updates.append(protocol.frame(part))
+            worker.flush()
+            await asyncio.sleep(0.001)
+            if worker.writer.is_closing():
+                raise ConnectionResetError
+        worker.loaded = True
+        self._idle.insert(0, worker)
+        self._dispatch()
+
+    def _take_updates(self) -> None:
+        if self._feed and (update := self._feed.take()):
+            framed = protocol.frame(update)
+            for worker in self._workers:
+                worker.updates.append(framed)
+
+    async def _watch(self) -> None:
+        while True:
+            asleep_s = time.monotonic()
+            await asyncio.sleep(WATCH_S)
+            overslept_s = time.monotonic() - asleep_s - WATCH_S  # if we were held up, the silence was ours
+            self._take_updates()
+            for worker in self._workers:
+                worker.flush()
+                worker.heard_s += overslept_s
+                self._check(worker, time.monotonic() - worker.heard_s if worker.job else 0.0)
+
+    def _check(self, worker: _Worker, silent_s: float) -> None:
+        if silent_s > HUNG_S or worker.writer.transport.get_write_buffer_size() > MAX_BACKLOG_BYTES:
+            log.warning("planning worker %d hangs, and is replaced", worker.pid)
+            worker.kill()
+        elif worker.job and silent_s > SILENT_S and worker.job.workers[-1:] == [worker] and self._idle:
+            self._assign(worker.job, self._idle.pop())

@@ -1,0 +1,104 @@
+"""Real planning workers that are killed, frozen and flooded."""
+
+import asyncio
+import os
+import signal
+import time
+from contextlib import suppress
+from functools import partial
+
+import pytest
+
+from duecast.controller import timing
+from duecast.controller.errors import Busy, Failed
+from duecast.controller.state_machine import Core
+from duecast.controller.state_machine.tasks import Search, ShouldStop, Task, search
+from duecast.model.api import RequestView, Submission
+from duecast.planner.state import Planner
+from tests.controller.shell import Shell, shell_around
+from tests.controller.state_machine.stage import CALLER, Stage
+
+
+async def submit(shell: Shell, chunks: int = 10) -> RequestView:
+    dataset = shell.cluster.publish("a", chunks)
+    submission = Submission(dataset=dataset.id, destinations=("b",), within_s=120)
+    return await shell.scheduler.ask(
+        "user", lambda core, now_s: core.submit_task(submission, dataset.id, CALLER, now_s)
+    )
+
+
+def signal_all(pids: list[int], number: signal.Signals) -> None:
+    for pid in pids:
+        with suppress(ProcessLookupError):
+            os.kill(pid, number)
+
+
+def take(duration_s: float, _: Planner, should_stop: ShouldStop) -> None:
+    until_s = time.monotonic() + duration_s
+    while time.monotonic() < until_s and not should_stop():
+        time.sleep(0.01)
+
+
+def searching(duration_s: float, _core: Core, _now_s: float) -> Task[object]:
+    return search(Search(partial(take, duration_s)))
+
+
+async def test_workers_that_die_or_hang_cost_time_and_nothing_else() -> None:
+    stage = Stage("a-b")
+    async with shell_around(stage, workers=3) as shell:
+        assert (await submit(shell, 500)).promised
+        signal_all(frozen := shell.pool.pids, signal.SIGSTOP)
+        asking = asyncio.create_task(submit(shell, 100))
+        await asyncio.sleep(0.1)
+        signal_all(frozen, signal.SIGKILL)
+        assert (await asking).promised
+        refusal = (await submit(shell, 250)).refusal  # so their successors know of both promises
+        assert refusal
+        assert refusal.proof
+        assert len(refusal.proof.claims) == 2
+
+        while len(shell.pool.pids) < 3:
+            await asyncio.sleep(0.05)
+        for survivor in (pids := shell.pool.pids):
+            signal_all([pid for pid in pids if pid != survivor], signal.SIGSTOP)
+            try:
+                assert (await submit(shell)).promised
+            finally:
+                signal_all(pids, signal.SIGCONT)
+            await asyncio.sleep(0.2)
+        assert len(stage.core.planner.promises) == 5
+
+
+async def test_with_every_worker_frozen_the_deadline_still_brings_an_answer(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(timing, "SEARCH_S", 0.5)
+    stage = Stage("a-b")
+    async with shell_around(stage, workers=2) as shell:
+        signal_all(pids := shell.pool.pids, signal.SIGSTOP)
+        try:
+            view = await submit(shell)
+        finally:
+            signal_all(pids, signal.SIGCONT)
+        assert view.refusal
+        await asyncio.sleep(0.5)
+        assert not stage.timetable()
+
+
+async def test_a_flood_is_turned_away_and_leaves_a_worker_for_others() -> None:
+    async with shell_around(Stage("a-b"), workers=2) as shell:
+        await shell.scheduler.ask("flooder", partial(searching, 2.0))
+        flood = [asyncio.create_task(shell.scheduler.ask("flooder", partial(searching, 60.0))) for _ in range(100)]
+        await asyncio.wait(flood[-1:])
+        assert (await submit(shell)).promised
+        turned_away = [each for each in flood if each.done()]
+        assert 50 < len(turned_away) < 100
+        assert all(isinstance(each.exception(), Busy) for each in turned_away)
+        assert not flood[0].done()
+        for each in flood:
+            each.cancel()
+
+
+async def test_a_bug_in_a_search_fails_that_call_alone() -> None:
+    async with shell_around(Stage("a-b"), workers=2) as shell:
+        with pytest.raises(Failed, match="TypeError"):
+            await shell.scheduler.ask("user", lambda _core, _now_s: search(Search(divmod)))
+        assert (await submit(shell)).promised
