@@ -24,6 +24,7 @@ from duecast.model.api import (
     RequestState,
     RequestView,
 )
+from duecast.model.causes import Cause, Loss, SiteDown
 from duecast.model.dataset import Dataset
 from duecast.model.events import Event
 from duecast.model.units import as_datetime
@@ -102,10 +103,11 @@ def test_a_story_has_the_faults_that_touch_the_request_or_explain_its_trouble() 
         Event(3, 20, "capacity_declared", link=("syd", "sin")),
         Event(4, 30, "capacity_declared", link=("syd", "lax")),
         Event(5, 999, "site_down", site="bom"),
-        Event(6, 1000, "will_miss", request="r1", site="syd"),
-        Event(7, 1001, "site_down", site="scl"),
+        Event(6, 999, "site_down", site="osl"),
+        Event(7, 1000, "will_miss", request="r1", site="syd", cause=Cause((Loss(SiteDown("bom"), 999),))),
+        Event(8, 1001, "site_down", site="scl"),
     ]
-    assert [event.number for event in relevant(view, events, slot_s=300)] == [1, 3, 5, 6]
+    assert [event.number for event in relevant(view, events)] == [1, 3, 5, 7]
 
 
 @pytest.mark.parametrize(

@@ -14,11 +14,11 @@ from duecast.cli import answers, screens, words
 from duecast.cli.events import told
 from duecast.cli.session import Session, connected
 from duecast.model.api import RequestView
+from duecast.model.causes import ControllersAway
 from duecast.model.events import Event
 from duecast.model.units import format_duration, format_size, format_time
 
 _FAULTS = ("site_down", "site_up", "site_trouble", "capacity_declared", "capacity_measured", "leader")
-_HARM = ("repaired", "at_risk", "will_miss", "on_track")
 MOST_HOPS = 30
 
 
@@ -33,7 +33,7 @@ class Story(Struct, frozen=True):
 async def explain(session: Session, request: str) -> None:
     """Tell a request's story, with the cause of any wait or miss."""
     view = await session.client.get(request)
-    story = Story(view, relevant(view, await _lifetime(session, view), session.cluster.settings.slot_s))
+    story = Story(view, relevant(view, await _lifetime(session, view)))
     session.answer(story, *describe(story, session.now()))
     if view.refusal and not session.as_json:
         answers.tell_refused_request(session, view)
@@ -54,17 +54,20 @@ async def _lifetime(session: Session, view: RequestView) -> list[Event]:
     return found
 
 
-def relevant(view: RequestView, events: Sequence[Event], slot_s: float) -> list[Event]:
-    """The request's own events, and the faults that touch it or came just before it suffered."""
-    own = [event for event in events if event.request == view.id]
-    harmed_s = {event.at_s for event in own if event.kind in _HARM}
+def relevant(view: RequestView, events: Sequence[Event]) -> list[Event]:
+    """The request's own events, and the faults that touch it or that its warnings name."""
+    causes = [event.cause for event in events if event.request == view.id and event.cause]
+    named = [failure for cause in causes for failure in (*cause.blockers, *(loss.failure for loss in cause.losses))]
     ends = {view.source, *(each.site for each in view.destinations)}
     links = {frozenset((hop.source, hop.target)) for hop in view.hops}
+    sites = ends.union(*links, (site for failure in named if (site := getattr(failure, "site", None))))
+    links |= {frozenset(link) for failure in named if (link := getattr(failure, "link", None))}
+    leaderless = any(isinstance(failure, ControllersAway) for failure in named)
 
     def matters(fault: Event) -> bool:
-        touches = frozenset(fault.link) in links if fault.link else fault.site in ends.union(*links)
-        just_before = any(0 <= at_s - fault.at_s <= slot_s for at_s in harmed_s)
-        return touches or just_before
+        if fault.kind == "leader":
+            return leaderless
+        return frozenset(fault.link) in links if fault.link else fault.site in sites
 
     return [event for event in events if event.request == view.id or (event.request is None and matters(event))]
 

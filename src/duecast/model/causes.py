@@ -14,6 +14,7 @@ from duecast.model.units import format_rate, format_time
 
 MAX_NAMED = 3
 """The most failures that one sentence names."""
+MAX_ERROR_LENGTH = 200
 NO_FAILURE = "no failure is known, so the promise may have been wrong"
 
 
@@ -62,7 +63,6 @@ class SourceChanged(_Fact, frozen=True, tag="source_changed"):
     """The files of a published original are no longer what was published."""
 
     site: str
-    dataset: Annotated[str, Meta(max_length=64)]
 
     def __str__(self) -> str:
         return f"the published files at site {self.site} have changed, or can no longer be read"
@@ -79,7 +79,7 @@ class StorageFailed(_Fact, frozen=True, tag="storage_failed"):
     """A site's disk or bucket returns errors."""
 
     site: str
-    error: Annotated[str, Meta(max_length=200)]
+    error: Annotated[str, Meta(max_length=MAX_ERROR_LENGTH)]
 
     def __str__(self) -> str:
         return f"the storage of site {self.site} failed ({self.error})"
@@ -124,13 +124,14 @@ class ControllersAway(_Fact, frozen=True, tag="controllers_away"):
         return f"no controller led in time to order its bookings; one took over at {format_time(self.until_s)}"
 
 
-SiteFailure: TypeAlias = SourceChanged | DiskFull | StorageFailed
-"""The failures that only a site's mover can see."""
+SiteFailure: TypeAlias = DiskFull | StorageFailed
+"""The failures that hold up a site's work, and that only its mover can see."""
 Failure: TypeAlias = (
     LinkFailed
     | SiteDown
     | MoverRestarted
     | ChunksLost
+    | SourceChanged
     | SiteFailure
     | ClusterFileChanged
     | RemovedFromClusterFile

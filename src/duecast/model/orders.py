@@ -23,8 +23,6 @@ MAX_INVENTORY_BYTES = 1 << 20
 
 MOST_TROUBLES = 10
 """In one inventory."""
-MAX_FAILURES = 16
-"""The most failures that one inventory reports."""
 
 Rates: TypeAlias = tuple[tuple[float, int], ...]
 """A link's declared rate over time, as (since_s, rate_bps) steps in order. The first step is in force already."""
@@ -104,6 +102,8 @@ class Holding(Struct, frozen=True, array_like=True, gc=False):
 
     The free space in the same inventory must already lack all of this. If None, the verified chunks are counted.
     """
+    changed: bool = False
+    """It was published here, and the chunks that it lacks are in files that have changed or cannot be read."""
 
 
 class MoverState(Struct, frozen=True):
@@ -147,5 +147,5 @@ class Inventory(Struct, frozen=True):
     """The unit in which the store's file system allocates."""
     speeds: Speeds = Speeds()
     """What the mover is sure of: its latest measurements, less a margin. Repeated in every inventory."""
-    failures: Annotated[tuple[SiteFailure, ...], Meta(max_length=MAX_FAILURES)] = ()
-    """What is broken at the site, or was a moment ago. Every inventory repeats them, so a new leader knows too."""
+    failures: Annotated[tuple[SiteFailure, ...], Meta(max_length=8)] = ()
+    """The latest of each kind within the last slot. Every inventory repeats them, so a new leader knows too."""

@@ -8,6 +8,7 @@ from collections.abc import Callable
 from concurrent.futures import Future
 from functools import partial
 
+from duecast.model.causes import DiskFull
 from duecast.model.units import format_size
 from duecast.mover.core.stock import Claim
 from duecast.mover.keeper import Keeper, on
@@ -119,6 +120,7 @@ class Inbox:
         await self._keeper.count_space()
         self._tell_room()
         if self._core.intake.short_of_room and time.monotonic() > self._paused_until_s + self._core.timing.stall_s:
+            self._core.failed(DiskFull(self._core.site), time.monotonic())
             self._keeper.trouble(f"the store is full: {format_size(self.free_bytes)} is left, and chunks are waiting")
 
     def _is_wanted(self, arrival: Arrival) -> bool:
@@ -134,7 +136,7 @@ class Inbox:
                 keeper.take_in(arrival.copy)  # so that the next orders free it
             return
         if arrival.error and not isinstance(arrival.error, Overtaken):
-            keeper.trouble(f"cannot write to the store: {arrival.error.strerror}")
+            keeper.storage_failed(f"cannot write to the store: {arrival.error.strerror}", arrival.error)
             self._paused_until_s = time.monotonic() + self._core.timing.stall_s
         elif arrival.corrupt:
             keeper.trouble(f"part of {claim.stock.dataset.folder} arrived damaged from {claim.neighbour}")

@@ -1,6 +1,7 @@
 """Stands between the event loop and the store: runs disk work on threads, and tells the core what came of it."""
 
 import asyncio
+import errno
 import logging
 import time
 from collections.abc import Awaitable, Callable, Coroutine
@@ -10,6 +11,7 @@ from typing import Any, TypeVar
 from weakref import WeakSet
 
 from duecast.model.api import Publication
+from duecast.model.causes import MAX_ERROR_LENGTH, DiskFull, StorageFailed
 from duecast.model.chunks import Chunks
 from duecast.model.dataset import Dataset
 from duecast.model.errors import Conflict, Invalid, NotFound
@@ -53,6 +55,10 @@ def on(pool: ThreadPoolExecutor, work: Callable[[], _T]) -> asyncio.Future[_T]:
 def _has_vanished(copy: Copy) -> bool:
     give_way()
     return copy.has_vanished()
+
+
+def _is_original(copy: Copy) -> bool:
+    return copy.stored.kept and not copy.has_replica
 
 
 class Keeper:
@@ -115,12 +121,23 @@ class Keeper:
             self._note_flaw(copy)
         self.core.takes(dataset, copy.footprint)
         self.core.holds(stored)
+        self.core.stocks[dataset].changed = _is_original(copy) and stored.held != stored.dataset.whole
         self.changed(dataset)
 
     def _note_loss(self, copy: Copy, lost: Chunks) -> None:
         dataset, where = copy.stored.dataset, f" in {copy.location!r}" if copy.stored.kept else ""
         self.record.dropped(dataset.id, lost)
-        self.trouble(f"{lost.bit_count()} chunk(s) of {dataset.folder} are damaged or gone{where}")
+        if _is_original(copy):
+            self.trouble(f"the published files of {dataset.folder}{where} have changed, or can no longer be read")
+        else:
+            self.trouble(f"{lost.bit_count()} chunk(s) of {dataset.folder} are damaged or gone{where}")
+
+    def storage_failed(self, text: str, error: OSError | None = None) -> None:
+        """A trouble that can cost a promise, and so is also reported as a typed failure."""
+        site, reason = self.core.site, (error and error.strerror) or text
+        full = error is not None and error.errno in (errno.ENOSPC, errno.EDQUOT)
+        self.core.failed(DiskFull(site) if full else StorageFailed(site, reason[:MAX_ERROR_LENGTH]), time.monotonic())
+        self.trouble(text)
 
     def _note_flaw(self, copy: Copy) -> None:
         self.trouble(f"{copy.location!r} is no longer {copy.stored.dataset.folder} as published, but no chunk is lost")
@@ -175,15 +192,18 @@ class Keeper:
         while True:
             await asyncio.sleep(self.core.timing.stall_s)
             for trouble in await on(self.threads.bucket, self.store.try_buckets_again):
-                self.trouble(trouble)
+                self.storage_failed(trouble)
             for dataset, copy in list(self.copies.items()):
                 if copy.in_bucket and copy.stored.held != self.core.stocks[dataset].held:
                     self.refresh(copy)
 
     def failed(self, verb: str, copy: Copy, error: Exception) -> None:
         if not isinstance(error, Overtaken) and self.copies.get(copy.stored.dataset.id) is copy:
-            reason = error.strerror if isinstance(error, OSError) else error
-            self.trouble(f"cannot {verb} {copy.stored.dataset.folder}: {reason}")
+            attempt = f"cannot {verb} {copy.stored.dataset.folder}"
+            if isinstance(error, OSError):
+                self.storage_failed(f"{attempt}: {error.strerror}", error)
+            else:
+                self.trouble(f"{attempt}: {error}")
 
     def check_soon(self, copy: Copy, chunks: Chunks) -> None:
         if copy not in self._checking:

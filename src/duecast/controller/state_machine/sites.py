@@ -67,7 +67,7 @@ class SiteState:
     removals: set[str] = field(default_factory=set)
     interruptions: dict[type[Failure], Interruption] = field(default_factory=dict)
     """The latest of each kind."""
-    changed_originals: frozenset[str] = frozenset()
+    changed_originals: set[str] = field(default_factory=set)
     """The datasets whose published files are no longer what they were."""
 
     @property
@@ -163,6 +163,8 @@ class Sites:
             self._tell_troubles(site, inventory, now_s)
         loose = sorted(state.loose.keys() & self.pinned.keys())
         holdings = self._reported(state, inventory, known, loose)
+        state.changed_originals.difference_update(inventory.holdings)
+        state.changed_originals |= {each for each, held in inventory.holdings.items() if held.changed and each in known}
         gone = {dataset: self._hold(site, known[dataset], holding) for dataset, holding in holdings.items()}
         lost = {
             dataset: (chunks, Loss(self.why_lost(site, dataset, chunks), now_s))
@@ -198,9 +200,7 @@ class Sites:
     def _take_failures(self, site: int, inventory: Inventory, now_s: float) -> bool:
         """Returns whether any is new. A mover speaks only for its own site, whichever it names."""
         state, name, round_s = self._states[site], self._names[site], self._planner.settings.round_s
-        reported = [replace(failure, site=name) for failure in inventory.failures]
-        state.changed_originals = frozenset(each.dataset for each in reported if isinstance(each, SourceChanged))
-        losses = [Loss(each, now_s) for each in reported if not isinstance(each, SourceChanged)]
+        losses = [Loss(replace(failure, site=name), now_s) for failure in inventory.failures]
         if outage := self.outage(site):
             losses.append(outage)
         elif state.has_reported and inventory.boot != state.boot:
@@ -228,7 +228,7 @@ class Sites:
         state, name = self._states[site], self._names[site]
         if not chunks & ~state.loose.get(dataset, 0):
             return MoverRestarted(name)
-        return SourceChanged(name, dataset) if dataset in state.changed_originals else ChunksLost(name)
+        return SourceChanged(name) if dataset in state.changed_originals else ChunksLost(name)
 
     def _tell_troubles(self, site: int, inventory: Inventory, now_s: float) -> None:
         troubles, boot, first = (

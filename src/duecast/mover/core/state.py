@@ -9,6 +9,7 @@ import math
 from msgspec.msgpack import encode
 from msgspec.structs import replace
 
+from duecast.model.causes import SiteFailure
 from duecast.model.errors import Invalid
 from duecast.model.orders import MAX_INVENTORY_BYTES, Holding, Inventory, Orders, Pull, rate_at
 from duecast.model.settings import Settings
@@ -210,6 +211,10 @@ class MoverCore:
     def trouble(self, text: str) -> None:
         self._troubles.add(text)
 
+    def failed(self, failure: SiteFailure, now_s: float) -> None:
+        """Call it each time that the failure shows, since it counts as over a slot after the last."""
+        self._troubles.note_failure(failure, now_s)
+
     # Reports.
 
     @property
@@ -226,7 +231,7 @@ class MoverCore:
         """Each must be sent. After any that may have been lost, send a full one."""
         if full:  # what promises depend on goes first
             duties = {duty.dataset.id for duty in self.orders.duties} if self.orders else set()
-            held = [dataset for dataset, stock in self.stocks.items() if stock.held]
+            held = [dataset for dataset, stock in self.stocks.items() if stock.held or stock.changed]
             self._unlisted = sorted(held, key=lambda each: self.stocks[each].landed and each not in duties)[::-1]
         else:
             self._unlisted += sorted(self._changed, reverse=True)
@@ -243,7 +248,8 @@ class MoverCore:
         tail = measured_bps, troubles, (), first_trouble
         inventory = Inventory(*head, holdings, free_bytes, date_s, obeying, *tail, more=bool(self._unlisted))
         _, free_inodes, block_bytes = self.space.vacancy
-        return replace(inventory, free_inodes=free_inodes, block_bytes=block_bytes, speeds=self.speedometer.speeds)
+        inventory = replace(inventory, free_inodes=free_inodes, block_bytes=block_bytes, speeds=self.speedometer.speeds)
+        return replace(inventory, failures=self._troubles.failures(now_s - self.settings.slot_s))
 
     def _measurements(self, now_s: float) -> dict[str, int]:
         readings = {name: inlet.take_measurement(now_s) for name, inlet in self.intake.inlets.items()}

@@ -37,6 +37,8 @@ class Stock:
     """On the leader's clock. Not kept across a restart."""
     checked_for: frozenset[str] = frozenset()
     """See `Holding`. Empty unless it has landed, and not kept across a restart."""
+    changed: bool = False
+    """See `Holding`."""
 
     @property
     def held(self) -> Chunks:
@@ -47,7 +49,8 @@ class Stock:
         return self.stored is not None and self.stored.landed
 
     def holding(self) -> Holding:
-        return Holding(tuple(runs(self.held)), self.landed, self.landed_s, tuple(sorted(self.checked_for)))
+        checked_for = tuple(sorted(self.checked_for))
+        return Holding(tuple(runs(self.held)), self.landed, self.landed_s, checked_for, changed=self.changed)
 
     def lacks(self, chunk: int) -> bool:
         return self.stored is None if chunk == MANIFEST else not self.held >> chunk & 1

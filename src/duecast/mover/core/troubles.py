@@ -2,8 +2,12 @@
 
 So each trouble has a number within its boot, and is sent again on every new connection until orders confirm it. The
 ledger keeps the count beside the events, which is how any leader knows a repeat.
+
+A trouble is words for a person. Where it can cost a promise there is also a typed failure, which is state, not news:
+it is simply repeated for as long as it is recent.
 """
 
+from duecast.model.causes import SiteFailure
 from duecast.model.orders import MOST_TROUBLES
 
 MOST_KEPT = 64
@@ -16,6 +20,8 @@ class Troubles:
         """The number of the first text."""
         self._sent = 0
         """How many of the texts have gone out on the present connection."""
+        self._failures: dict[type[SiteFailure], tuple[SiteFailure, float]] = {}
+        """The latest of each kind, and when it last showed."""
 
     @property
     def has_unsent(self) -> bool:
@@ -29,6 +35,12 @@ class Troubles:
             self.confirm(self._first + 1)
         if len(self._texts) < MOST_KEPT:
             self._texts.append(text)
+
+    def note_failure(self, failure: SiteFailure, now_s: float) -> None:
+        self._failures[type(failure)] = failure, now_s
+
+    def failures(self, since_s: float) -> tuple[SiteFailure, ...]:
+        return tuple(failure for failure, at_s in self._failures.values() if at_s >= since_s)
 
     def send(self, *, afresh: bool = False) -> tuple[int, tuple[str, ...]]:
         """The next few, and the number of the first of them."""

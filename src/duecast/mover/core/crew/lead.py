@@ -64,6 +64,8 @@ class LeadCore(MemberCore):
             self._readings[link].add(member, report.measured_bps[link], now_s)
         for trouble in report.troubles:
             self.trouble(f"mover {member.name}: {trouble}")
+        for failure in report.failures:
+            self.failed(failure, now_s)
 
     def grants(self, lease_until_s: float, now_s: float) -> dict[Member, Grant]:
         """Those that must be sent. None outlasts the lead's own lease, so a successor starts with nothing lent."""

@@ -112,4 +112,6 @@ class FollowerCore(MemberCore):
     def report(self, now_s: float) -> Report:
         troubles = self._troubles.hand_over()
         self._changed.clear()
-        return replace(super().report(now_s), troubles=troubles)
+        return replace(
+            super().report(now_s), troubles=troubles, failures=self._troubles.failures(now_s - self.timing.stall_s)
+        )

@@ -8,6 +8,7 @@ from typing import Annotated, TypeAlias
 import msgspec
 from msgspec import Meta, Struct
 
+from duecast.model.causes import SiteFailure
 from duecast.model.dataset import DatasetId
 from duecast.model.orders import ChunkNumber, Count, Orders
 from duecast.mover.protocol import Moment, Runs
@@ -32,6 +33,7 @@ class Report(_Message, frozen=True):
     """Of its own part of each link."""
     received_bytes: Count = 0
     troubles: tuple[str, ...] = ()
+    failures: tuple[SiteFailure, ...] = ()
 
 
 class Grant(_Message, frozen=True):
