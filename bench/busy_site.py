@@ -6,6 +6,7 @@ Each scene prints its figures as one line of JSON. The disks go in FOLDER.
 """
 
 import asyncio
+import itertools
 import json
 import sys
 import time
@@ -36,10 +37,16 @@ async def submit(client: AsyncClient, dataset: Dataset, site: str, within_s: flo
 async def lateness_s(lab: Lab, site: str, views: list[RequestView]) -> list[float]:
     """How long after its promise each copy landed, by the mover's own record. Negative is on time."""
     while True:
-        landed_s = {line["dataset"]: line["t"] for line in reversed(recorded(lab, site, "complete"))}
+        landed_s = {
+            line["dataset"]: line["t"] for line in reversed(await asyncio.to_thread(recorded, lab, site, "complete"))
+        }
         if all(view.dataset.id in landed_s for view in views):
             return [round(landed_s[view.dataset.id] - promised_s(view), 2) for view in views]
         await asyncio.sleep(0.5)
+
+
+def took_s(view: RequestView, late_s: float) -> float:
+    return round(promised_s(view) + late_s - view.submitted.timestamp(), 1)
 
 
 async def timed_s(work: Awaitable[object]) -> float:
@@ -50,14 +57,19 @@ async def timed_s(work: Awaitable[object]) -> float:
 
 async def landings(lab: Lab, client: AsyncClient) -> Figures:
     """An urgent copy, and then four patient ones of many files, to the same site over another link."""
-    trees = [write_tiny_files(lab.layout.root("c") / f"tiny-{number}", TINY_FILES) for number in range(4)]
-    patient = [await client.publish("c", tree) for tree in trees]
-    dataset = await client.publish("a", write_noise(lab.layout.root("a") / "urgent" / "file", 25 * MB).parent)
-    urgent = await submit(client, dataset, "b", None)
-    await asyncio.sleep(promised_s(urgent) - time.time() - 12)  # so that they arrive just before its last chunk
+    tree = write_tiny_files(lab.layout.root("c") / "tiny", TINY_FILES)
+    patient = [await client.publish("c", tree, f"tiny-{number}") for number in range(4)]
+    write_noise(write_tiny_files(lab.layout.root("a") / "urgent", 1000) / "large", 25 * MB)
+    urgent = await submit(client, await client.publish("a", lab.layout.root("a") / "urgent"), "b", None)
+    await asyncio.sleep(14)  # so that they are landing when its last chunk arrives
     others = [await submit(client, each, "b", 3600) for each in patient]
     late_s, *others_late_s = await lateness_s(lab, "b", [urgent, *others])
-    return {"late_s": late_s, "others_took_s": [round(3600 + each_s) for each_s in others_late_s]}
+    arrived_s = max(line["t"] for line in recorded(lab, "b", "transfer") if line["dataset"] == urgent.dataset.id)
+    return {
+        "late_s": late_s,
+        "landing_s": round(promised_s(urgent) + late_s - arrived_s, 2),
+        "others_took_s": [took_s(view, each_s) for view, each_s in zip(others, others_late_s, strict=True)],
+    }
 
 
 async def small_datasets(lab: Lab, client: AsyncClient) -> Figures:
@@ -101,15 +113,28 @@ async def large_publishes(lab: Lab, client: AsyncClient) -> Figures:
 
 
 async def publishes_at_the_source(lab: Lab, client: AsyncClient) -> Figures:
-    """An urgent copy of small files, while its source publishes four trees of many more."""
-    root = lab.layout.root("a")
-    trees = [write_tiny_files(root / f"tiny-{number}", TINY_FILES) for number in range(4)]
-    dataset = await client.publish("a", write_tiny_files(root / "urgent", 12_000, 2000))
-    urgent = await submit(client, dataset, "b", None)
-    publish_s = await timed_s(asyncio.gather(*(client.publish("a", tree) for tree in trees)))
-    (late_s,) = await lateness_s(lab, "b", [urgent])
-    took_s = round(promised_s(urgent) + late_s - urgent.submitted.timestamp(), 1)
-    return {"late_s": late_s, "took_s": took_s, "publish_s": publish_s}
+    """Urgent copies of a large file and of small ones, while their source keeps publishing four trees of tiny files."""
+    root, published = lab.layout.root("c"), itertools.count()
+    tree = write_tiny_files(root / "tiny", TINY_FILES // 4)
+    urgent = {
+        "large": await client.publish("c", write_noise(root / "large" / "file", 200 * MB).parent),
+        "small": await client.publish("c", write_tiny_files(root / "small", 20_000, 5000)),
+    }
+
+    async def keep_publishing(name: str) -> None:
+        while True:
+            await client.publish("c", tree, name)
+            next(published)
+
+    figures: Figures = {}
+    publishers = [asyncio.create_task(keep_publishing(f"tiny-{number}")) for number in range(4)]
+    for name, dataset in urgent.items():
+        view = await submit(client, dataset, "b", None)
+        (late_s,) = await lateness_s(lab, "b", [view])
+        figures[name] = {"late_s": late_s, "took_s": took_s(view, late_s)}
+    for publisher in publishers:
+        publisher.cancel()
+    return figures | {"published": next(published)}
 
 
 SCENES: dict[str, Callable[[Lab, AsyncClient], Awaitable[Figures]]] = {

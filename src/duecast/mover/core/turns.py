@@ -20,8 +20,9 @@ from operator import attrgetter
 SLICE_S = 0.01
 """Turns are given out afresh this often."""
 BACKGROUND_SHARE = 0.15
-MAX_BULK = 4
-"""So many jobs with no promise may run side by side, if all but one of them are `bulk`."""
+MAX_SIDE_BY_SIDE = 4
+"""Of the jobs with no promise, if all but one of them `can_share`."""
+SHORT_SLICES = 3
 MAX_STARTED = 128
 """Of the promised jobs, and of the others. Each holds a thread and a few open files."""
 
@@ -37,8 +38,15 @@ class Job:
     """When it began its present step. Infinity while it waits for a turn."""
     bulk: bool = False
     """Its last step was a large block, which needs little of the interpreter. Small files need all of it."""
+    slices: int = 0
+    """How many have ended while it had a turn, if it has no promise."""
     is_awaited: bool = False
     """Another promised job has had to wait for it."""
+
+    @property
+    def can_share(self) -> bool:
+        """Two jobs on small files take longer side by side than in turn. A short job mostly waits for its syncs."""
+        return self.bulk or self.slices < SHORT_SLICES
 
 
 class Turns:
@@ -103,6 +111,8 @@ class Turns:
             self._background.append(self._waiting.popleft())
         if now_s - self._rotated_s >= SLICE_S:
             self._rotated_s = now_s
+            for job in self._running:
+                job.slices += 1
             self._background = deque(sorted(self._background, key=lambda job: job in self._running))
         self._on_credit = False
         if pressed and self._credit_s <= 0:
@@ -110,9 +120,9 @@ class Turns:
         blocked = [job for job in self._background if self._is_blocked(job, now_s)]
         ready: list[Job] = []
         for job in self._background:
-            if len(ready) == (1 if pressed else MAX_BULK):
+            if len(ready) == (1 if pressed else MAX_SIDE_BY_SIDE):
                 break
-            if job not in blocked and (job.bulk or all(other.bulk for other in ready)):
+            if job not in blocked and (job.can_share or all(other.can_share for other in ready)):
                 ready.append(job)
         self._on_credit = pressed and bool(ready)
         return blocked + ready
