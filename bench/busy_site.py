@@ -10,9 +10,10 @@ import itertools
 import json
 import sys
 import time
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Iterable
 from pathlib import Path
 from tempfile import TemporaryDirectory
+from typing import TypeVar
 
 from duecast.client import AsyncClient
 from duecast.lab import Lab
@@ -23,9 +24,14 @@ from duecast.model.topology import Link, Site, Topology
 from tests.cluster.fixtures import SETTINGS
 from tests.cluster.witness import MB, promised_s, recorded
 
+_A = TypeVar("_A")
+_B = TypeVar("_B")
 Figures = dict[str, object]
 TINY_FILES = 100_000
-TOPOLOGY = Topology((Site("a"), Site("b"), Site("c")), (Link("a", "b", 10**7), Link("c", "b", 10**8)))
+LEAVES = "defgh"
+TOPOLOGY = Topology(
+    tuple(map(Site, "abc" + LEAVES)), (Link("a", "b", 10**7), *(Link("c", site, 10**8) for site in "b" + LEAVES))
+)
 
 
 async def submit(client: AsyncClient, dataset: Dataset, site: str, within_s: float | None) -> RequestView:
@@ -55,6 +61,21 @@ async def timed_s(work: Awaitable[object]) -> float:
     return round(time.monotonic() - began_s, 2)
 
 
+async def each_of(items: Iterable[_A], call: Callable[[_A], Awaitable[_B]]) -> list[_B]:
+    at_once = asyncio.Semaphore(16)
+
+    async def one(item: _A) -> _B:
+        async with at_once:
+            return await call(item)
+
+    return await asyncio.gather(*map(one, items))
+
+
+async def publish_small(lab: Lab, client: AsyncClient, datasets: int) -> list[Dataset]:
+    path = write_noise(lab.layout.root("a") / "small", 1000)
+    return await each_of(range(datasets), lambda number: client.publish("a", path, f"small-{number}"))
+
+
 async def landings(lab: Lab, client: AsyncClient) -> Figures:
     """An urgent copy, and then four patient ones of many files, to the same site over another link."""
     tree = write_tiny_files(lab.layout.root("c") / "tiny", TINY_FILES)
@@ -74,22 +95,10 @@ async def landings(lab: Lab, client: AsyncClient) -> Figures:
 
 async def small_datasets(lab: Lab, client: AsyncClient) -> Figures:
     """1,500 datasets of 1 kB, each due in 10 s."""
-    at_once, datasets, views = asyncio.Semaphore(16), [], []
-
-    async def publish(number: int) -> None:
-        async with at_once:
-            datasets.append(
-                await client.publish("a", write_noise(lab.layout.root("a") / f"{number}" / "f", 1000).parent)
-            )
-
-    async def ask(dataset: Dataset) -> None:
-        async with at_once:
-            views.append(await submit(client, dataset, "b", 10))
-
-    publish_s = await timed_s(asyncio.gather(*map(publish, range(1500))))
-    print("movers:", lab.daemons.pid("a"), lab.daemons.pid("b"), file=sys.stderr)
+    publish_s = await timed_s(publishing := asyncio.create_task(publish_small(lab, client, 1500)))
     began_s = time.time()
-    submit_s = await timed_s(asyncio.gather(*map(ask, datasets)))
+    views = await each_of(publishing.result(), lambda dataset: submit(client, dataset, "b", 10))
+    submit_s = round(time.time() - began_s, 2)
     late_s = await lateness_s(lab, "b", [view for view in views if view.promised])
     return {
         "publish_s": publish_s,
@@ -137,8 +146,57 @@ async def publishes_at_the_source(lab: Lab, client: AsyncClient) -> Figures:
     return figures | {"published": next(published)}
 
 
+async def urgent_copy(lab: Lab, client: AsyncClient, source: str, trouble: Awaitable[object]) -> Figures:
+    """Ten seconds of the link to `b`, promised for as soon as possible. The trouble begins two seconds into it."""
+    size_bytes = TOPOLOGY.neighbours()[source]["b"] * 10 // 8
+    dataset = await client.publish(source, write_noise(lab.layout.root(source) / "urgent", size_bytes))
+    view = await submit(client, dataset, "b", None)
+    await asyncio.sleep(2)
+    troubling = asyncio.ensure_future(trouble)
+    (late_s,) = await lateness_s(lab, "b", [view])
+    await troubling
+    return {"late_s": late_s, "took_s": took_s(view, late_s)}
+
+
+async def reads_at_the_source(lab: Lab, client: AsyncClient) -> Figures:
+    """An urgent copy, while its source serves patient ones of tiny files over its other links."""
+    tree = write_tiny_files(lab.layout.root("c") / "tiny", TINY_FILES)
+    patient = [await client.publish("c", tree, f"tiny-{number}") for number in range(2)]
+
+    async def serve() -> None:
+        await asyncio.gather(*(submit(client, dataset, site, 3600) for dataset in patient for site in LEAVES))
+
+    return await urgent_copy(lab, client, "c", serve())
+
+
+async def patient_datasets(lab: Lab, client: AsyncClient) -> Figures:
+    """An urgent copy, while 5,000 datasets of 1 kB that are due in an hour come over another link."""
+    datasets = await publish_small(lab, client, 5000)
+    print("movers:", lab.daemons.pid("a"), lab.daemons.pid("b"), file=sys.stderr)
+    return await urgent_copy(lab, client, "c", each_of(datasets, lambda dataset: submit(client, dataset, "b", 3600)))
+
+
+async def removals(lab: Lab, client: AsyncClient) -> Figures:
+    """An urgent copy, while 3,000 replicas are removed from its destination."""
+    datasets = await publish_small(lab, client, 3000)
+    await lateness_s(lab, "b", await each_of(datasets, lambda dataset: submit(client, dataset, "b", 3600)))
+    await asyncio.sleep(2)
+    return await urgent_copy(
+        lab, client, "c", each_of(datasets, lambda dataset: client.remove_replica(dataset.id, "b"))
+    )
+
+
 SCENES: dict[str, Callable[[Lab, AsyncClient], Awaitable[Figures]]] = {
-    scene.__name__: scene for scene in (landings, small_datasets, large_publishes, publishes_at_the_source)
+    scene.__name__: scene
+    for scene in (
+        landings,
+        small_datasets,
+        large_publishes,
+        publishes_at_the_source,
+        reads_at_the_source,
+        patient_datasets,
+        removals,
+    )
 }
 
 

@@ -42,6 +42,7 @@ class Inbox:
         dataset = claim.stock.dataset.id
         arrivals = self._arrivals.setdefault(dataset, {})
         if claim.offset == len(piece.data):
+            self._keeper.hasten_removal(dataset)
             arrivals[claim.chunk] = Arrival(claim, None if claim.chunk == MANIFEST else self._keeper.copies[dataset])
         arrival = arrivals.pop(claim.chunk) if piece.last else arrivals[claim.chunk]
         arrival.claim = claim

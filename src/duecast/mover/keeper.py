@@ -19,7 +19,7 @@ from duecast.mover.core.speedometer import Work
 from duecast.mover.core.state import MoverCore
 from duecast.mover.core.turns import Turns
 from duecast.mover.record import Record
-from duecast.mover.scheduler import Scheduler, give_way, timed_s
+from duecast.mover.scheduler import Scheduler, give_way, is_abandoned, timed_s
 from duecast.mover.store.interface import BLOCK_BYTES, Copy, Damaged, Overtaken, Store
 
 log = logging.getLogger(__name__)
@@ -38,13 +38,16 @@ class Threads:
         self.place = ThreadPoolExecutor(1, "place")  # this and the next only for a store that spools
         self.commit = ThreadPoolExecutor(1, "commit")
         self.read = ThreadPoolExecutor(4, "read")
+        self.gather = ThreadPoolExecutor(
+            1, "gather"
+        )  # reads of tiny files: more threads only fight for the interpreter
         self.bucket = ThreadPoolExecutor(16, "bucket")  # so that a bucket that hangs holds up no read from the disk
         self.chores = ThreadPoolExecutor(2, "chores")
         self.crew = ThreadPoolExecutor(1, "crew")  # looks at what the site's other movers have done
 
     def close(self) -> None:
         self.jobs.close()
-        for pool in self.write, self.place, self.commit, self.read, self.bucket, self.chores, self.crew:
+        for pool in self.write, self.place, self.commit, self.read, self.gather, self.bucket, self.chores, self.crew:
             pool.shutdown(cancel_futures=True)
 
 
@@ -72,6 +75,8 @@ class Keeper:
         self._checking: set[Copy] = set()
         self._building: set[Copy] = set()  # their landings have begun
         self._freed: WeakSet[Copy] = WeakSet()
+        self._to_remove: dict[str, Copy] = {}
+        self._removing = False
         self._troubled_s: dict[str, float] = {}
 
     def spawn(self, work: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
@@ -234,6 +239,8 @@ class Keeper:
 
         def work() -> None:
             nonlocal sure, took_s
+            if is_abandoned():
+                return
             self._building.add(copy)
             sure, took_s = timed_s(partial(copy.land, self.core.settings.last_call_s / 4))
             if sure and not was_landed:
@@ -253,16 +260,35 @@ class Keeper:
         if copy is None:
             return
         self._freed.add(copy)
+        self._to_remove[dataset] = copy
+        if not self._removing:
+            self._removing = True
+            self.spawn(self._remove_all())
 
-        def work() -> None:
-            try:
-                self.store.remove(copy)
-                # In a shared store, others may have added chunks since the last look.
-                self.record.dropped(dataset, copy.stored.dataset.whole if self.store.spools else copy.stored.held)
-            except OSError as error:
-                log.warning("cannot remove %s: %s", copy.stored.dataset.folder, error)
+    def hasten_removal(self, dataset: str) -> None:
+        """If the dataset waits to be removed, that is queued now, ahead of any write that follows."""
+        if copy := self._to_remove.pop(dataset, None):
+            self.threads.write.submit(self._remove, copy)
 
-        self.threads.write.submit(work)  # queued at once, ahead of any write that follows
+    async def _remove_all(self) -> None:
+        """One at a time, so that arriving chunks do not wait behind a thousand removals."""
+        try:
+            while self._to_remove:
+                copy = self._to_remove.pop(next(iter(self._to_remove)))
+                await asyncio.shield(on(self.threads.write, partial(self._remove, copy)))
+        finally:
+            self._removing = False
+            for dataset in list(self._to_remove):  # the mover is stopping
+                self.hasten_removal(dataset)
+
+    def _remove(self, copy: Copy) -> None:
+        dataset = copy.stored.dataset
+        try:
+            self.store.remove(copy)
+            # In a shared store, others may have added chunks since the last look.
+            self.record.dropped(dataset.id, dataset.whole if self.store.spools else copy.stored.held)
+        except OSError as error:
+            log.warning("cannot remove %s: %s", dataset.folder, error)
 
     async def _verify_all(self, copies: list[Copy]) -> None:
         for copy in copies:

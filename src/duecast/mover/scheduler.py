@@ -57,6 +57,11 @@ def give_way(step_bytes: int = 0) -> None:
         job.stepped_s = time.monotonic()
 
 
+def is_abandoned() -> bool:
+    """Whether this thread's job was for promises that have all been cancelled."""
+    return _own.job is not None and _own.job.is_abandoned
+
+
 def timed_s(work: Callable[[], _T]) -> tuple[_T, float]:
     """Also returns how long it took, leaving out its waits for turns and its `spare_time`."""
     job = _own.job or _Runner(None)

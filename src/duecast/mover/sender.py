@@ -27,6 +27,7 @@ log = logging.getLogger(__name__)
 PROBE_PIECES = 24
 PIECES_BYTES = 24 << 20
 """One piece for each of a site's links, together. Large pieces save CPU, but a mover holds several for every link."""
+MANY_FILES, TINY_FILE_BYTES = 100, 16_000
 PIECE_FIELDS_BYTES = 27
 """What a piece's message has besides its data."""
 
@@ -34,6 +35,15 @@ PIECE_FIELDS_BYTES = 27
 def caller_of(request: web.Request, site: str) -> str:
     """Which of a site's movers this is. Its first has the site's name, and does not say so."""
     return request.query.get("mover", site)
+
+
+def _has_tiny_files(copy: Copy, chunk: int) -> bool:
+    """Whether the chunk must be gathered from so many files that opening them is most of the work."""
+    manifest, dataset = copy.manifest, copy.stored.dataset
+    pack_offset = dataset.size_bytes - manifest.listing_bytes - manifest.pack_bytes
+    packed_files = manifest.files - len(manifest.segments)
+    is_tiny = packed_files > MANY_FILES and manifest.pack_bytes < packed_files * TINY_FILE_BYTES
+    return copy.stored.kept and is_tiny and (chunk + 1) * dataset.chunk_bytes > pack_offset
 
 
 class Sender:
@@ -153,7 +163,8 @@ class Sender:
     async def _stream_chunk(self, ask: Ask, asked_s: float, copy: Copy) -> bool:
         size_bytes, threads = copy.stored.dataset.bytes_in(1 << ask.chunk), self._keeper.threads
         try:
-            pool = threads.bucket if copy.in_bucket else threads.read
+            from_disk = threads.gather if _has_tiny_files(copy, ask.chunk) else threads.read
+            pool = threads.bucket if copy.in_bucket else from_disk
             blocks = copy.read(ask.chunk, self._piece_bytes(self._bytes_per_s(time.monotonic())))
             return await self._stream(ask, asked_s, blocks, size_bytes, pool)
         except Damaged as damage:

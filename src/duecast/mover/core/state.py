@@ -10,6 +10,7 @@ from msgspec.msgpack import encode
 from msgspec.structs import replace
 
 from duecast.model.causes import SiteFailure
+from duecast.model.dataset import Dataset
 from duecast.model.errors import Invalid
 from duecast.model.orders import MAX_INVENTORY_BYTES, Holding, Inventory, Orders, Pull, rate_at
 from duecast.model.settings import Settings
@@ -67,6 +68,7 @@ class MoverCore:
         self._schedule = Schedule(settings, self.intake.inlets, self.stocks, self._out)
         self._fresh = False  # the orders came from a controller, not from the disk
         self._clock = LeaderClock(settings.heartbeat_s)
+        self._duties: dict[str, Dataset] = {}
         self._promised: dict[str, frozenset[str]] = {}  # for each dataset, the requests that name this site
         self._booked: dict[str, tuple[tuple[str, float], ...]] = {}  # their promises, unless all were given up
         self._ordered_s = 0.0  # on the leader's clock, when the local jobs were last put in order
@@ -194,12 +196,14 @@ class MoverCore:
     def landing_ended(self, dataset: str, now_s: float, *, sure: bool = True) -> None:
         """Call `holds` first. Unless that says that it has landed, and the store is `sure`, it is tried again later."""
         requests, stock = self._landing.pop(dataset), self.stocks[dataset]
-        if dataset in self._removals and stock.stored and stock.stored.kept:
+        if self._is_unwanted(stock):
             self._free(dataset)
         elif sure and stock.landed:
             stock.landed_s, stock.checked_for = stock.landed_s or self.leader_s(now_s), requests
             self._changed.add(dataset)
             self._land_if_whole(dataset)  # for a request that came meanwhile
+        elif requests.isdisjoint(self._promised.get(dataset, ())):  # it was abandoned, so nothing has gone wrong
+            self._land_if_whole(dataset)
         else:
             self._land_again_s[dataset] = now_s + self.timing.stall_s
 
@@ -264,26 +268,31 @@ class MoverCore:
         return replace(holding, allocated=footprint.allocated) if footprint and holding.runs else holding
 
     def _tidy(self, orders: Orders) -> None:
-        duties = {duty.dataset.id: duty.dataset for duty in orders.duties}
-        self._removals = removals = set(orders.removals) - self._promised.keys() if self._fresh else set()
-        self._changed |= removals - self.stocks.keys()  # the leader waits to hear that nothing is left of them
+        self._duties = {duty.dataset.id: duty.dataset for duty in orders.duties}
+        self._removals = set(orders.removals) - self._promised.keys() if self._fresh else set()
+        self._changed |= self._removals - self.stocks.keys()  # the leader waits to hear that nothing is left of them
         for dataset, stock in list(self.stocks.items()):
             stock.checked_for = stock.checked_for.intersection(self._promised.get(dataset, ()))
-            unwanted = dataset in removals if stock.stored and stock.stored.kept else dataset not in duties
-            if unwanted and self._fresh and dataset not in self._landing:
+            if self._is_unwanted(stock) and dataset not in self._landing:
                 self._free(dataset)
         self.intake.cancel_needless()
-        for dataset, description in duties.items():
+        for dataset, description in self._duties.items():
             if dataset not in self.stocks:
                 self.stocks[dataset] = Stock(description)
             self._land_if_whole(dataset)
+
+    def _is_unwanted(self, stock: Stock) -> bool:
+        dataset, kept = stock.dataset.id, stock.stored and stock.stored.kept
+        return self._fresh and (dataset in self._removals if kept else dataset not in self._duties)
 
     def _order_jobs(self, now_s: float) -> None:
         self._ordered_s = self.leader_s(now_s)
         self.turns.reorder()
 
-    def _due_s(self, dataset: str) -> float:
+    def _due_s(self, dataset: str) -> float | None:
         """The earliest promise that waits for this dataset's local work, and can still be kept."""
+        if dataset not in self._promised:
+            return None
         kept = self.stocks[dataset].checked_for if dataset in self.stocks else frozenset()
         waiting_s = (at_s for request, at_s in self._booked.get(dataset, ()) if request not in kept)
         return min((at_s for at_s in waiting_s if at_s > self._ordered_s), default=math.inf)

@@ -38,6 +38,8 @@ class Job:
     """When it began its present step. Infinity while it waits for a turn."""
     bulk: bool = False
     """Its last step was a large block, which needs little of the interpreter. Small files need all of it."""
+    is_abandoned: bool = False
+    """No request names its dataset here any more, so the space that it would fill may be another's."""
     slices: int = 0
     """How many have ended while it had a turn, if it has no promise."""
     is_awaited: bool = False
@@ -50,8 +52,8 @@ class Job:
 
 
 class Turns:
-    def __init__(self, due_s: Callable[[str], float], patience_s: float) -> None:
-        """`due_s` gives a dataset's earliest promise that can still be kept, or else infinity."""
+    def __init__(self, due_s: Callable[[str], float | None], patience_s: float) -> None:
+        """`due_s` gives a dataset's earliest promise that can still be kept, or else infinity. None if it has none."""
         self._due_s, self._patience_s = due_s, patience_s
         self._promised: list[Job] = []  # earliest first
         self._started: set[Job] = set()  # of those
@@ -68,7 +70,7 @@ class Turns:
         if job.dataset is None:
             self._waiting.append(job)
         else:
-            job.due_s = self._due_s(job.dataset)
+            self._date(job)
             bisect.insort(self._promised, job, key=_DUE)
 
     def remove(self, job: Job) -> None:
@@ -78,8 +80,7 @@ class Turns:
     def reorder(self) -> None:
         """Call when promises may have been made, cancelled or missed."""
         for job in self._promised:
-            assert job.dataset
-            job.due_s = self._due_s(job.dataset)
+            self._date(job)
         self._promised.sort(key=_DUE)
 
     def choose(self, now_s: float, *, transferring: bool) -> list[Job]:
@@ -88,6 +89,11 @@ class Turns:
         pressed = transferring or any(not self._is_blocked(job, now_s) for job in promised)
         self._running = self._choose_background(now_s, pressed=pressed)
         return promised + self._running
+
+    def _date(self, job: Job) -> None:
+        assert job.dataset
+        due_s = self._due_s(job.dataset)
+        job.due_s, job.is_abandoned = math.inf if due_s is None else due_s, due_s is None
 
     def _is_blocked(self, job: Job, now_s: float) -> bool:
         return now_s - job.stepped_s > self._patience_s

@@ -12,9 +12,9 @@ from pathlib import Path
 
 from duecast.mover.listing import Entry, Kind, read_listing
 from duecast.mover.manifest import Manifest
-from duecast.mover.scheduler import give_way
+from duecast.mover.scheduler import give_way, is_abandoned
 from duecast.mover.store.files import FOLDER, disk_bytes, opened, write_all
-from duecast.mover.store.interface import BLOCK_BYTES, Damaged
+from duecast.mover.store.interface import BLOCK_BYTES, Damaged, Overtaken
 from duecast.mover.store.parts import Parts
 from duecast.mover.store.syncing import sync_tree
 
@@ -54,6 +54,8 @@ class _Builder:
         self._next, self._block = next(entries, None), memoryview(b"")
 
     def _take(self) -> Entry:
+        if is_abandoned():
+            raise Overtaken("the request has been cancelled")
         entry, self._next = self._next, next(self._entries, None)
         assert entry is not None
         return entry
