@@ -11,6 +11,7 @@ from duecast.cli.exits import Exit
 from duecast.cli.requests import first_requests, request_table
 from duecast.cli.session import Session, connected
 from duecast.model.api import LinkView, RequestView, Status
+from duecast.model.resources import Speeds
 from duecast.model.units import format_duration, format_rate, format_size
 
 MOST_ROWS = 10
@@ -93,16 +94,24 @@ def _movers(seen: Status) -> RenderableType:
 
 
 def _sites(seen: Status) -> RenderableType:
-    table = words.table("site", "state", ">free", ">clock", "groups")
+    table = words.table("site", "state", ">free", ">clock", ">datasets/s", ">files/s", ">unpack", ">hash", "groups")
     for site in seen.sites:
         table.add_row(
             site.name,
             words.badge("up" if site.up else "down"),
             "" if site.free_bytes is None else format_size(site.free_bytes),
             "" if site.clock_offset_s is None else f"{site.clock_offset_s:+z.1f}s",
+            *_speeds(site.speeds),
             "(relay)" if site.relay else ", ".join(site.groups),
         )
     return table
+
+
+def _speeds(speeds: Speeds) -> list[str]:
+    counts, sizes = (speeds.datasets_per_s, speeds.files_per_s), (speeds.unpack_bytes_per_s, speeds.hash_bytes_per_s)
+    return [f"{count:,g}" if count else "" for count in counts] + [
+        f"{format_size(size)}/s" if size else "" for size in sizes
+    ]
 
 
 def _links(links: Sequence[LinkView]) -> RenderableType:

@@ -8,6 +8,7 @@ from msgspec import Meta, Struct
 from duecast.model.causes import Cause
 from duecast.model.dataset import Dataset, Name, Size
 from duecast.model.orders import MoverState
+from duecast.model.resources import Speeds
 
 Time = Annotated[datetime, Meta(tz=True)]
 Text = Annotated[str, Meta(max_length=256)]
@@ -196,6 +197,8 @@ class SiteView(Struct, frozen=True):
     clock_offset_s: float | None
     movers: tuple[MoverState, ...] = ()
     """Empty if the site has only one, or is down."""
+    speeds: Speeds = Speeds()
+    """What new promises count on: the lower of what is declared and what the site's mover reports."""
 
 
 class LinkView(Struct, frozen=True):

@@ -327,6 +327,5 @@ class Sites:
     def view(self, number: int, site: Site) -> SiteView:
         state, up = self._states[number], number not in self._planner.down
         movers = state.movers if up else ()
-        return SiteView(
-            site.name, site.relay, site.lat, site.lon, site.groups, up, state.free_bytes, state.clock_offset_s, movers
-        )
+        place, speeds = (site.name, site.relay, site.lat, site.lon, site.groups), self._planner.site_time.speeds[number]
+        return SiteView(*place, up, state.free_bytes, state.clock_offset_s, movers, speeds)
