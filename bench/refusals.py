@@ -19,12 +19,13 @@ from duecast.model.settings import Settings
 from duecast.model.topology import Link, Site, Topology
 from duecast.model.units import GBPS
 from duecast.planner.admission.decide import admit
+from duecast.planner.budget import Budget
 from duecast.planner.kernel import Floats
 from duecast.planner.state import Planner
 from duecast.planner.timetable.plans import Promise
 
-SETTINGS = Settings(chunk_bytes=15 * 10**9, elbow_room=0)
-"""A hundred chunks in a slot on the slowest link, as in a simulation. No elbow room, since the oracle has none."""
+SETTINGS = Settings(chunk_bytes=15 * 10**9, reserve=0.15)
+"""A hundred chunks in a slot on the slowest link, as in a simulation. The reserve makes that a round number."""
 CHUNKS_PER_ROUND = 50
 """Bookable on a link of 100 Gbps."""
 FITS = 1 - 1e-6
@@ -56,10 +57,11 @@ def random_copy(rng: random.Random, sites: int) -> Copy:
     return Copy(source, destinations, round(CHUNKS_PER_ROUND * rounds * 10 ** rng.uniform(-1, 0)), rounds)
 
 
-def ask(planner: Planner, name: str, copy: Copy) -> bool:
+def ask(planner: Planner, name: str, copy: Copy, budget: Budget | None = None) -> bool:
     dataset = Dataset(name, name, int(copy.size) * SETTINGS.chunk_bytes, SETTINGS.chunk_bytes)
     planner.holdings[name][copy.source] = dataset.whole
-    return bool(admit(planner, Promise(name, dataset, frozenset(copy.destinations), planner.first_round + copy.rounds)))
+    promise = Promise(name, dataset, frozenset(copy.destinations), planner.first_round + copy.rounds)
+    return bool(admit(planner, promise, budget or Budget()))
 
 
 def room_chunks(planner: Planner, *, less_booked: bool) -> Floats:

@@ -30,6 +30,7 @@ from duecast.model.dataset import Dataset
 from duecast.model.scenario import Fault, Scenario
 from duecast.model.units import TB
 from duecast.planner.admission.decide import admit
+from duecast.planner.budget import Budget
 from duecast.planner.state import Planner
 from duecast.planner.timetable.plans import Promise
 
@@ -52,7 +53,8 @@ def with_three_faults(scenario: Scenario, at_s: float) -> Scenario:
         dataset = Dataset(request.id, request.id, round(request.size_tb * TB), settings.chunk_bytes)
         planner.holdings[dataset.id] = {number[request.source]: dataset.whole}
         wanted = frozenset(number[site] for site in request.destinations)
-        admit(planner, promise := Promise(request.id, dataset, wanted, settings.round_at(request.deadline_s)))
+        promise = Promise(request.id, dataset, wanted, settings.round_at(request.deadline_s))
+        admit(planner, promise, Budget())
         chunks.update({link: booked.bit_count() for link, booked in promise.plan.routes.items()})
     relays = {site.name for site in scenario.sites if site.relay}
     relay = next(ends[link][1] for link, _ in chunks.most_common() if ends[link][1] in relays)

@@ -12,7 +12,7 @@ from bench.workloads import workload
 from duecast.model.scenario import Scenario, ScenarioLink, ScenarioRequest
 from duecast.model.topology import Site
 
-BOOKABLE_TB = 3.75 * 0.95 * 0.85
+BOOKABLE_TB = 3.75 * 0.95 * 0.9
 """On one link in one slot."""
 
 

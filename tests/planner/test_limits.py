@@ -31,4 +31,4 @@ def test_every_link_has_the_limits_that_it_would_have_alone() -> None:
             expected = np.array([one.tables[limit, one.pattern[0]] for one in alone])
             assert (view[:8, :] == expected).all()
             assert (view.sums(slice(8), slice(5, 9)) == expected[:, 5:9].sum(axis=1)).all()
-    assert ByRow(limits.tables[2], limits.pattern)[8:, 0].tolist() == [UNLIMITED, 10**12, 10**12]
+    assert ByRow(limits.tables[1], limits.pattern)[8:, 0].tolist() == [UNLIMITED, 10**12, 10**12]

@@ -4,7 +4,6 @@ from tests.controller.state_machine.stage import CALLER, Stage
 BY_KEY = {"promises", "holdings", "landed", "timetable", "site_time", "disks", "_plans"}
 FROM_THE_START = {"topology", "settings", "backbone", "now_s", "now_round", "first_round"}
 OWN = {"changed", "touched", "rejected_plans", "_drafts", "_sandboxed"}
-OWN |= {"lender", "allowance", "hurried", "failed_searches", "recent_searches"}
 
 
 def test_every_attribute_of_a_planner_is_replicated_or_known_not_to_matter_to_a_search() -> None:

@@ -6,7 +6,7 @@ from collections.abc import Collection
 from checks.outside.record import CHUNK_BYTES, LINKS, NEVER_S, RATE_BPS, SLOT_S, Ask, Json, seconds
 from checks.outside.rules.facts import Facts, Findings, sites
 
-_ROUND_S, _BOOKABLE_SHARE, _FILES_PER_S = SLOT_S / 4, 0.95 * 0.85, 2000
+_ROUND_S, _BOOKABLE_SHARE, _FILES_PER_S = SLOT_S / 4, 0.95 * 0.9, 2000
 _REPORT_S = SLOT_S / 20
 """The allowance of docs/audit.md for chunks that have arrived and are not yet reported."""
 

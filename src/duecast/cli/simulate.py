@@ -29,7 +29,7 @@ if TYPE_CHECKING:
     help="Run it again with this link added, or at this rate, and compare. May be repeated.",
 )
 @click.option("--reserve", type=float, help="The share of each link that is never promised.")
-@click.option("--elbow-room", type=float, help="How far single bookings may reach into the reserve.")
+@click.option("--elbow-room", type=float, hidden=True, expose_value=False)  # no effect; older scripts pass it
 @click.option("--rounds", type=int, help="Rounds in a slot.")
 @click.option("--chunk", metavar="SIZE", help="Default: a hundredth of what the slowest link carries in a slot.")
 @click.option("--space", metavar="SIZE", help="What each site may store. Replicas then go when their request is over.")

@@ -24,6 +24,7 @@ class SettingsEntry(_Entry, frozen=True):
     payload_share: float | None = None
     reserve: float | None = None
     elbow_room: float | None = None
+    """Has no effect any more. It is accepted so that older files still load."""
     horizon_slots: int | None = None
     ahead_slots: int | None = None
     files_per_s: Positive | None = None

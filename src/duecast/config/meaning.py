@@ -18,6 +18,7 @@ def settings_of(file: ClusterFile) -> Settings:
     policy, written = _policy(file.policy), msgspec.structs.asdict(file.settings)
     given: dict[str, Any] = {key: value for key, value in written.items() if value is not None}
     given.pop("files_per_s", None)  # it goes into the topology
+    given.pop("elbow_room", None)
     for key, unit, parse in (
         ("slot", "s", parse_duration_s),
         ("keep", "s", parse_duration_s),

@@ -42,10 +42,8 @@ class Settings(Struct, frozen=True, kw_only=True):
     """Larger for a dataset that would otherwise have more than MAX_CHUNKS."""
     payload_share: float = 0.95
     """What is left of a link's rate after packet, TLS and request headers."""
-    reserve: float = 0.15
-    """The share of that payload which is never promised. It carries work ahead, and repairs after a fault."""
-    elbow_room: float = 0.05
-    """How far the bookings of a copy that no cut is found to forbid may reach into the reserve. At most a third."""
+    reserve: float = 0.1
+    """The share of that payload which is never promised, on any link in any round. Repairs and backfill use it."""
     horizon_slots: int = 2016
     """Nothing is booked further ahead. A later deadline gets an earlier promise."""
     ahead_slots: int = 12
@@ -61,9 +59,8 @@ class Settings(Struct, frozen=True, kw_only=True):
                 raise Invalid(f"settings.{name}", "must be above zero")
         if not 0 < self.payload_share <= 1:
             raise Invalid("settings.payload_share", "must be above 0 and at most 1")
-        for name in ("reserve", "elbow_room"):
-            if not 0 <= getattr(self, name) < 1:
-                raise Invalid(f"settings.{name}", "must be at least 0 and below 1")
+        if not 0 <= self.reserve < 1:
+            raise Invalid("settings.reserve", "must be at least 0 and below 1")
 
     @property
     def round_s(self) -> float:

@@ -1,41 +1,37 @@
-"""Limits on the long search, which can take half a second while other answers wait. journal/effort.md has the figures.
+"""The search budget: how much work one search may do before it gives up.
 
-They count searches against the caller's clock, so a simulation can be repeated exactly.
+A budget belongs to a single search, and nothing is carried over to the next. So an answer depends only on the planner's
+state and on the question, never on what other callers have asked. Work is counted rather than timed, so that a
+simulation can be repeated exactly. One unit is one link looked at by one pass over the backbone.
 """
 
-from dataclasses import dataclass
+import math
+from collections.abc import Callable
 
 
-@dataclass
-class Ration:
-    """A number of tries that comes back with time."""
+class Budget:
+    def __init__(self, work: float = math.inf, should_stop: Callable[[], bool] | None = None) -> None:
+        """`should_stop` lets the caller cut the search off from outside, for example at a wall-clock deadline."""
+        self._left, self._should_stop = work, should_stop
+        self._whole: Budget | None = None
 
-    most: float
-    comes_back_s: float = float("inf")
-    """For one try."""
-    spent: float = 0.0
-
-    def wait(self, duration_s: float) -> None:
-        self.spent = max(0.0, self.spent - duration_s / self.comes_back_s)
-
-    @property
-    def lasts(self) -> bool:
-        return self.spent < self.most
-
-    def spend(self, *, failed: bool, weight: float = 1) -> None:
-        """A search that succeeds is usually much shorter."""
-        self.spent += weight * (1 if failed else 0.1)
-
-
-@dataclass
-class Allowance:
-    """The work that some searches may do between them. A tree costs as much as the backbone has links."""
-
-    left: float = float("inf")
-
-    @property
-    def lasts(self) -> bool:
-        return self.left > 0
+    def part(self, work: float) -> "Budget":
+        """A budget of at most this much for one stage of the search. What it spends is also taken from this one."""
+        part = Budget(min(work, self._left), self._should_stop)
+        part._whole = self
+        return part
 
     def spend(self, work: int) -> None:
-        self.left -= work
+        self._left -= work
+        if self._whole:
+            self._whole.spend(work)
+
+    @property
+    def stopped(self) -> bool:
+        """The caller wants the search to end now, even if that costs a yes."""
+        return self._should_stop is not None and self._should_stop()
+
+    @property
+    def exhausted(self) -> bool:
+        """No optional work may be started: retries, rerouting, or refining a result."""
+        return self._left <= 0 or self.stopped

@@ -20,12 +20,11 @@ from duecast.model.orders import Inventory
 from duecast.model.resources import UNLIMITED_SPACE, Space, Speeds
 from duecast.model.settings import Settings
 from duecast.model.topology import Topology
-from duecast.planner.budget import Allowance, Ration
+from duecast.planner.budget import Budget
 from duecast.planner.graph.backbone import Backbone
-from duecast.planner.kernel import Bools, Floats, Ints
-from duecast.planner.routing.lending import Lender
-from duecast.planner.routing.prices import Prices
-from duecast.planner.routing.router import Demand, Effort, Router
+from duecast.planner.kernel import Bools, Ints
+from duecast.planner.routing.prices import Prices, current_prices
+from duecast.planner.routing.router import Demand, Router
 from duecast.planner.timetable.disks import Disks
 from duecast.planner.timetable.plans import (
     END_STEP,
@@ -63,6 +62,8 @@ LEAD_ROUNDS = 0.25
 MAX_SIBLINGS = 32
 """The most promises of one dataset that a search routes together, or asks for a landing to share."""
 NEVER = 2**62
+DOWN_SITE_TOLL = 1000
+"""A repair that may count on a site's return still avoids that site if it can."""
 
 
 Proposal: TypeAlias = dict[str, Plan]
@@ -101,17 +102,8 @@ class Planner:
         self._plans: dict[str, DatasetPlans] = {}
         """For each dataset, the promises that have a plan in the timetable, those of open drafts included."""
         self.disks = Disks(topology, self.backbone.heads, self._plans, self.holdings, self.landed)
-        self.prices = Prices(self.timetable.links)
-        self.lender = Lender(self.backbone.graph, self.prices)
         self.changed: dict[Promise, None] = {}
         """Promises whose plan has changed, in order, until the caller has saved them."""
-        self.failed_searches = Ration(most=20, comes_back_s=4 * settings.slot_s)
-        """Long searches that end in a no. Under overload they are not worth their time."""
-        self.recent_searches = Ration(most=3, comes_back_s=3)
-        """All long searches for newcomers, so that a burst of them cannot keep answers waiting."""
-        self.allowance = Allowance()
-        self.hurried = False
-        """So many questions wait that each gets only a short search, with trees that are a little dearer."""
         self.now_s = now_s
         self.touched: Touched | None = None
         """None unless the planner has replicas."""
@@ -124,8 +116,6 @@ class Planner:
         self.advance(now_s)
 
     def advance(self, now_s: float) -> None:
-        for ration in self.failed_searches, self.recent_searches:
-            ration.wait(max(0, now_s - self.now_s))
         self.now_s, self.now_round = max(self.now_s, now_s), max(self.now_round, self.settings.round_at(now_s))
         self.first_round = max(
             self.first_round, self.settings.round_at(now_s + LEAD_ROUNDS * self.settings.round_s) + 1
@@ -183,29 +173,12 @@ class Planner:
                 if not (may_give_up or promise.plan.served & promise.destinations <= plan.served):
                     return False
                 self.set_plan(promise, plan)
-        draft.kept = not any(self._problem(each, draft, limit.tolerated) for each in draft.before)
+        draft.kept = not any(self._problem(each, draft, limit) for each in draft.before)
         return draft.kept
-
-    @contextmanager
-    def at_most(self, work: int) -> Iterator[None]:
-        """Searches within fail once they have done this much. So a no takes no longer on a large backbone."""
-        outer, self.allowance = self.allowance, Allowance(work)
-        try:
-            yield
-        finally:
-            self.allowance = outer
-
-    @contextmanager
-    def hurrying(self, hurried: bool) -> Iterator[None]:
-        self.hurried = hurried
-        try:
-            yield
-        finally:
-            self.hurried = False
 
     def keep(self, draft: Draft, limit: Limit = Limit.BOOKABLE) -> bool:
         for promise in draft.before:
-            if problem := self._problem(promise, draft, limit.tolerated):
+            if problem := self._problem(promise, draft, limit):
                 log.error("The checker rejected a plan for %s: %s.", promise.id, problem)
                 self.rejected_plans += 1
                 return False
@@ -215,11 +188,11 @@ class Planner:
     def still_fits(self, promise: Promise, plan: Plan) -> bool:
         """Whether a plan that was found a while ago would pass the checker now."""
         self.timetable.cover(self.now_round, promise.end_round)
-        tolls = self.tolls(promise, hopeful=False)
+        closed = self.closed_links(promise)
         with self.draft() as draft:
             self.set_plan(promise, plan)
-            is_open = np.isfinite(tolls[list(plan.routes)]).all()
-            return bool(is_open) and not self._problem(promise, draft, Limit.STRETCHED)
+            is_closed = closed[list(plan.routes)].any()
+            return not is_closed and not self._problem(promise, draft, Limit.BOOKABLE)
 
     def _problem(self, promise: Promise, draft: Draft, limit: Limit) -> str | None:
         window, before, dataset = self.window(self.timetable.end_round, limit), draft.before[promise], promise.dataset
@@ -471,26 +444,33 @@ class Planner:
         return not self.site_time.limited or self._book_sending(promise, bookings)
 
     def router(
-        self, promise: Promise, effort: Effort, limit: Limit = Limit.BOOKABLE, *, hopeful: bool = False, delay: int = 0
+        self,
+        promise: Promise,
+        budget: Budget,
+        limit: Limit = Limit.BOOKABLE,
+        *,
+        via_down_sites: bool = False,
+        delay: int = 0,
+        polish: bool = True,
     ) -> Router:
-        """A hopeful search also uses sites that are down, from the time at which they might be back."""
-        window = self.window(promise.end_round, limit, delay)
-        return Router(
-            self.backbone,
-            self.timetable,
-            window,
-            self.tolls(promise, hopeful=hopeful),
-            self.prices,
-            effort._replace(polish=False) if self.hurried else effort,
-            self.allowance,
-        )
+        """A search for this promise, which leaves the next `delay` rounds alone."""
+        window, prices = self.window(promise.end_round, limit, delay), self.prices()
+        tolls = np.where(self.closed_links(promise, via_down_sites=via_down_sites), np.inf, prices.scarcity)
+        if via_down_sites:
+            tolls[self._links_from_down_sites()] *= DOWN_SITE_TOLL
+        return Router(self.backbone, self.timetable, window, tolls, prices, budget, polish=polish)
 
-    def tolls(self, promise: Promise, *, hopeful: bool) -> Floats:
-        closed = self.disks.too_small_to_relay(promise.dataset)
+    def prices(self) -> Prices:
+        return current_prices(self.timetable, self.first_round)
+
+    def closed_links(self, promise: Promise, *, via_down_sites: bool = False) -> Bools:
+        """The links that its plan may not use: those into a relay with no room or time, or from a site that is down."""
+        full = self.disks.too_small_to_relay(promise.dataset)
         if self.site_time.limited:
-            closed |= self.site_time.too_busy_to_relay(self.first_round * STEPS_PER_ROUND, promise.end_step)
-        closed[list(promise.destinations)] = False
-        tolls = np.where(closed[self.backbone.graph.head], np.inf, self.prices.scarcity)
-        if self.down:
-            tolls[self.backbone.mask(self.down)[self.backbone.graph.tail]] *= 1000 if hopeful else np.inf
-        return tolls
+            full |= self.site_time.too_busy_to_relay(self.first_round * STEPS_PER_ROUND, promise.end_step)
+        full[list(promise.destinations)] = False
+        closed = full[self.backbone.graph.head]
+        return closed if via_down_sites else closed | self._links_from_down_sites()
+
+    def _links_from_down_sites(self) -> Bools:
+        return self.backbone.mask(self.down)[self.backbone.graph.tail]

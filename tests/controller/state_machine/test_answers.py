@@ -3,7 +3,7 @@ from typing import Any
 
 import pytest
 
-from duecast.model.api import Question, Submission
+from duecast.model.api import Caller, Question, Submission
 from duecast.model.errors import Conflict, Invalid, NotFound
 from duecast.model.resources import Speeds
 from duecast.model.topology import Upload
@@ -23,23 +23,8 @@ def test_a_link_is_sold_to_the_last_chunk_and_no_further() -> None:
 
 
 def test_each_hop_costs_a_round() -> None:
-    assert Stage("a-b b-c c-d", elbow_room=0).ask("a", "d", 640, 120).state == "active"
-    assert Stage("a-b b-c c-d", elbow_room=0).ask("a", "d", 641, 120).state == "refused"
-
-
-def test_elbow_room_makes_up_for_hops_and_takes_at_most_a_third_of_the_reserve() -> None:
-    assert Stage("a-b b-c c-d").ask("a", "d", 680, 120).state == "active"
-    assert Stage("a-b b-c c-d").ask("a", "d", 681, 120).state == "refused"
-    assert Stage("a-b b-c c-d", elbow_room=0.5).ask("a", "d", 694, 120).state == "refused"
-
-
-def test_elbow_room_never_adds_to_what_is_promised_across_a_cut() -> None:
-    stage = Stage("a-b b-c")
-    stage.promise("a", "c", 760, 120)  # 85 in each of nine rounds, which leaves one round on each link empty
-    refusal = stage.ask("a", "b", 41, 120).refusal
-    assert refusal
-    assert (refusal.kind, refusal.bottleneck) == ("does_not_fit", (("a", "b"),))
-    stage.promise("a", "b", 40, 120)
+    assert Stage("a-b b-c c-d").ask("a", "d", 640, 120).state == "active"
+    assert Stage("a-b b-c c-d").ask("a", "d", 641, 120).state == "refused"
 
 
 def test_a_large_copy_takes_several_trees() -> None:
@@ -199,16 +184,25 @@ def test_an_unknown_dataset_is_named() -> None:
         stage.core.submit(Submission(dataset="ghost", destinations=("b",), asap=True), "key", CALLER, stage.now_s)
 
 
-def test_a_burst_of_refusals_gets_only_a_few_long_searches(monkeypatch: pytest.MonkeyPatch) -> None:
-    """Each can take half a second. Twenty in a row once kept other answers waiting for 13 s."""
-    searches: list[float] = []
-    stage = Stage("a-b b-c c-d")  # too many hops, which no cut can prove
-    monkeypatch.setattr("duecast.planner.admission.decide.book_making_room", lambda *_: searches.append(stage.now_s))
-    for _ in range(2):
-        for _ in range(10):
-            assert stage.ask("a", "d", 700, 120).state == "refused"
-        stage.wait(3)
-    assert searches == [START_S] * 3 + [START_S + 3]
+@pytest.mark.parametrize(("quotes", "requests"), [(3, 0), (40, 0), (0, 40)])
+def test_the_impossible_questions_of_others_do_not_turn_a_yes_into_a_no(quotes: int, requests: int) -> None:
+    stage = Stage("a-b b-c c-d d-a b-e")
+    stage.promise("a", "c", 640, 120)
+    too_many_hops = Question(source="e", destinations=("d",), size_bytes=700 * CHUNK_BYTES, within_s=120)
+    for _ in range(quotes):
+        assert stage.core.quote(too_many_hops, Caller("viewer"), stage.now_s).refusal
+    for _ in range(requests):
+        assert stage.submit(stage.publish("e", 700), "d", 120, Caller("other")).refusal
+    stage.promise("a", "e", 680, 120)  # only by rerouting the first
+
+
+def test_no_proof_is_given_across_a_link_whose_reserve_a_repair_uses() -> None:
+    stage = Stage("a-b a-c c-b")
+    stage.promise("a", "b", 1500, 120)
+    stage.declare("a-c", 0.75, failure=True)
+    refusal = stage.ask("a", "b", 900, 120).refusal
+    assert refusal
+    assert (refusal.kind, refusal.proof) == ("no_plan_found", None)
 
 
 def test_the_narrowest_cut_does_not_hide_another_that_the_request_would_overfill() -> None:

@@ -14,7 +14,6 @@ from functools import partial
 from typing import NamedTuple
 
 import msgspec
-import numpy as np
 
 from duecast.controller.state_machine.capacity import Capacity
 from duecast.controller.state_machine.replanning import Replanner
@@ -27,9 +26,10 @@ from duecast.model.api import Claim, Offer, Proof, Refusal
 from duecast.model.dataset import Dataset
 from duecast.model.settings import Policy
 from duecast.model.units import as_datetime, format_size, format_time
-from duecast.planner.admission.cuts import Cut, CutProof, must_cross_bytes, narrow_cuts
-from duecast.planner.admission.decide import ASAP, OFFER, admit, earliest, most_destinations
+from duecast.planner.admission.cuts import Cut, CutProof, must_cross_bytes
+from duecast.planner.admission.decide import Verdict, admit, asap, delayed, offer_fewer, offer_later
 from duecast.planner.admission.policies import objection
+from duecast.planner.budget import Budget
 from duecast.planner.state import Planner, Proposal
 from duecast.planner.timetable.plans import NO_PLAN, Plan, Promise
 from duecast.planner.timetable.table import Limit
@@ -129,7 +129,7 @@ class Answers:
         ):
             return False
         planner.timetable.cover(planner.now_round, promise.end_round)
-        is_open = bool(np.isfinite(planner.tolls(promise, hopeful=False)[list(plan.routes)]).all())
+        is_open = not planner.closed_links(promise)[list(plan.routes)].any()
         with planner.draft() as draft:
             planner.set_plan(promise, plan)
             draft.kept = is_open and planner.propose(draft, moves, Limit.BOOKABLE) and not objection(planner, promise)
@@ -211,7 +211,8 @@ class _Inquiry:
     """One question, put to one state of the planner."""
 
     def __init__(self, planner: Planner, ask: Ask, should_stop: ShouldStop = bool) -> None:
-        self._planner, self._ask, self._should_stop, self._names = planner, ask, should_stop, planner.backbone.names
+        self._planner, self._ask, self._names = planner, ask, planner.backbone.names
+        self._budget = Budget(should_stop=should_stop)
         rounds = planner.settings.horizon_slots * planner.settings.rounds
         self._horizon = horizon = planner.now_round + min(rounds, MAX_CELLS // max(1, planner.timetable.links))
         end_round = horizon if ask.deadline_s is None else min(horizon, end_round_for(ask.deadline_s, planner.settings))
@@ -225,18 +226,18 @@ class _Inquiry:
             return _No(refusal)
         delay, planned, end_round = max(0, claimed_round - planner.first_round), None, promise.end_round
         if deadline_s is None:
-            planned = earliest(planner, replace(promise, end_round=0), self._horizon, ASAP._replace(delay=delay))
+            planned = asap(planner, promise, self._horizon, self._budget, delay)
         elif delay and claimed_round < end_round:
-            planned = most_destinations(planner, promise, ASAP._replace(delay=delay))
-        if planned and planned.destinations == promise.destinations:
+            planned = delayed(planner, promise, self._budget, delay)
+        if planned:
             promise.end_round, offered = planned.end_round, planned.plan
         elif delay:
             return _No(Refusal("no_plan_found", REPAIRING))
-        verdict = admit(planner, promise, offered)
+        verdict = admit(planner, promise, self._budget, offered)
         if verdict.objection:
             return _No(Refusal("policy", f"policy: {verdict.objection}"))
         if not verdict:
-            return self._no_room(promise, deadline_s or promised_s_for(end_round, settings), verdict.proof)
+            return self._no_room(promise, deadline_s or promised_s_for(end_round, settings), verdict)
         as_asked = deadline_s is not None and promise.end_round == end_round_for(deadline_s, settings)
         promised = replace(promise)
         planner.withdraw(promise)
@@ -266,17 +267,15 @@ class _Inquiry:
             return Refusal("no_space", lacks_space(planner, dataset, site) or "")
         return None
 
-    def _no_room(self, promise: Promise, deadline_s: float, proof: CutProof | None) -> _No:
+    def _no_room(self, promise: Promise, deadline_s: float, verdict: Verdict) -> _No:
         planner, deadline = self._planner, format_time(deadline_s)
         if promise.end_round <= planner.first_round:
             return _No(Refusal("too_soon", f"nothing can be planned, sent and verified by {deadline}"))
+        cut, proof = verdict.bottleneck, verdict.proof
         if not proof and (reason := lacks_time(planner, promise, deadline_s)):
             return _No(Refusal("no_plan_found", reason))
-        window = planner.window(promise.end_round)
-        cuts = [proof.cut] if proof else narrow_cuts(planner, promise, window, promise.dataset.whole)
-        if not cuts:
+        if cut is None:
             return _No(Refusal("no_plan_found", f"no plan was found that reaches every destination by {deadline}"))
-        cut = cuts[0]
         reason = (
             f"{self._describe(cut)} can take {format_size(cut.free_bytes)} more by {deadline}, "
             f"and this needs {format_size(cut.needed_bytes)}"
@@ -296,8 +295,8 @@ class _Inquiry:
     def offer(self) -> tuple[Offer | None, list[Promise]]:
         """What would fit instead, and the plans behind that."""
         planner, promise, unable = self._planner, self.promise, self._unable(self.promise)
-        later = None if unable else earliest(planner, promise, self._horizon, OFFER)
-        fewer = most_destinations(planner, replace(promise, destinations=promise.destinations - unable), OFFER)
+        later = None if unable else offer_later(planner, promise, self._horizon, self._budget)
+        fewer = offer_fewer(planner, replace(promise, destinations=promise.destinations - unable), self._budget)
         later, fewer = (each if each and self._allowed(each) else None for each in (later, fewer))
         offer = Offer(
             as_datetime(promised_s_for(later.end_round, planner.settings)) if later else None,

@@ -15,13 +15,13 @@ import numpy as np
 from msgspec.structs import replace
 
 from duecast.controller.state_machine.capacity import DAY_S, Capacity, Declaration, LinkRecord, put_in_force
-from duecast.controller.state_machine.tasks import Search, ShouldStop, Task, search
+from duecast.controller.state_machine.tasks import Search, ShouldStop, Task, search, unstoppable
 from duecast.model.api import CapacityAnswer, CapacityChange
 from duecast.model.errors import Invalid, Unavailable
 from duecast.model.units import as_datetime, format_rate, format_time
-from duecast.planner.budget import Ration
+from duecast.planner.budget import Budget
 from duecast.planner.kernel import Bools
-from duecast.planner.repair.replan import MILDEST, Means, crossing, is_overbooked, overbooked_cells, try_to_mend
+from duecast.planner.repair.replan import SEARCH_WORK, crossing, is_overbooked, overbooked_cells, rebook
 from duecast.planner.state import Planner, Proposal
 from duecast.planner.timetable.plans import Promise
 from duecast.planner.timetable.table import Limit
@@ -96,7 +96,7 @@ class Declaring:
     def _overbooked(self) -> Bools:
         """The rounds of these links that reach into the reserve, and those that go beyond it."""
         planner, timetable = self._planner, self._planner.timetable
-        limits, rounds = (Limit.BOOKABLE.tolerated, Limit.CAPACITY), slice(planner.now_round - timetable.origin, None)
+        limits, rounds = (Limit.BOOKABLE, Limit.CAPACITY), slice(planner.now_round - timetable.origin, None)
         windows = (timetable.window(planner.now_round, timetable.end_round, limit) for limit in limits)
         return np.stack([w.booked[self.links, rounds] > w.limit[w.pattern[self.links], rounds] for w in windows])
 
@@ -159,10 +159,10 @@ class _Trial:
             with planner.draft() as draft:
                 hurt: list[Promise] = []
                 moves: list[Proposal] = []
-                ration = Ration(0 if quick else 3)
+                rerouting = unstoppable(self._should_stop).part(0 if quick else 3 * SEARCH_WORK)
                 for promise in promises:
                     with planner.draft() as move:
-                        if not (quick and hurt) and not self._move(promise, ration):
+                        if not (quick and hurt) and not self._move(promise, rerouting):
                             hurt.append(promise)
                         move.kept = True
                     if move.before:
@@ -183,13 +183,16 @@ class _Trial:
             (limit, *cell) for limit in limits for cell in overbooked_cells(self._planner, promise, self._links, limit)
         }
 
-    def _move(self, promise: Promise, ration: Ration) -> bool:
+    def _move(self, promise: Promise, rerouting: Budget) -> bool:
         self._should_stop()
         if not is_overbooked(self._planner, promise, self._links):
             return True
         self._moves += 1
-        means = MILDEST, Means(self._limit, making_room=True)
-        return any(try_to_mend(self._planner, promise, promise.plan.served, each, ration) for each in means)
+        planner, served = self._planner, promise.plan.served
+        return (
+            rebook(planner, promise, served, Limit.BOOKABLE, unstoppable(self._should_stop)) is None
+            or rebook(planner, promise, served, self._limit, rerouting, reroute=True) is None
+        )
 
     def earliest_start_s(self, wanted: Declaration) -> float:
         """Once the last booking on these links is over, any change is safe. Look for a start before that by halves."""

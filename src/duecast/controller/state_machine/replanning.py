@@ -12,7 +12,7 @@ from duecast.controller.state_machine.capacity import Capacity
 from duecast.controller.state_machine.order_book import OrderBook
 from duecast.controller.state_machine.requests import Requests
 from duecast.controller.state_machine.sites import Sites
-from duecast.controller.state_machine.tasks import Found, Search, ShouldStop, Task, search
+from duecast.controller.state_machine.tasks import Found, Search, ShouldStop, Task, search, unstoppable
 from duecast.planner.backfill.fetches import Fill, claim_space, fill
 from duecast.planner.backfill.packing import Packing
 from duecast.planner.backfill.spreading import is_quiet
@@ -99,8 +99,7 @@ class Replanner:
         yield None
         if routine:
             self._requests.forget_old(planner.now_s)
-            planner.prices.learn(planner.timetable, planner.promises.values(), planner.first_round)
-            if planner.prices.congestion > 0.2 and not self.repairing:
+            if planner.prices().congestion > 0.2 and not self.repairing:
                 yield from self._commit_steps(Search[None](_improve), Limit.BOOKABLE)
 
     def _repair(self) -> Task[None]:
@@ -152,8 +151,8 @@ class Replanner:
         self._requests.losses.orders_reach(orders.reach_round)
 
 
-def _repair(after_fault: bool, planner: Planner, _: ShouldStop) -> Generator[None, None, None]:
-    yield from repair(planner, after_fault=after_fault)
+def _repair(after_fault: bool, planner: Planner, should_stop: ShouldStop) -> Generator[None, None, None]:
+    yield from repair(planner, unstoppable(should_stop), after_fault=after_fault)
 
 
 def _improve(planner: Planner, _: ShouldStop) -> Generator[None, None, None]:

@@ -23,6 +23,7 @@ from enum import Enum
 from typing import Any, Generic, NamedTuple, TypeAlias, TypeVar
 
 from duecast.model.errors import Unavailable
+from duecast.planner.budget import Budget
 from duecast.planner.state import Planner, Proposal
 
 T = TypeVar("T")
@@ -59,6 +60,11 @@ class Wait(Enum):
 WAIT = Wait.WAIT
 STILL_WAITING = "promises are being repaired after a fault, and they come first; nothing was recorded, so ask again"
 Task: TypeAlias = Generator[Search[Any] | Wait | None, Any, T]
+
+
+def unstoppable(should_stop: ShouldStop) -> Budget:
+    """A budget for a search that must run to its end. It asks `should_stop` only to show that its worker is alive."""
+    return Budget(should_stop=lambda: should_stop() and False)
 
 
 def search(wanted: Search[T]) -> Task[Found[T]]:

@@ -6,11 +6,10 @@ from duecast.model.dataset import Dataset
 from duecast.model.orders import Holding, Inventory
 from duecast.model.settings import Settings
 from duecast.model.topology import Link, Site, Topology
-from duecast.planner.repair.improving import improve
 
 
 def warm_up() -> None:
-    """Take a tiny cluster through a yes, a no, a repair and the moving of a plan.
+    """Take a tiny cluster through a yes, a no and a repair.
 
     A kernel is compiled again for other types, or if an argument is left to its default. A test watches for both.
     """
@@ -28,8 +27,6 @@ def warm_up() -> None:
             core.drain(0)
         for dataset in datasets:
             core.submit(Submission(dataset=dataset.id, destinations=("b", "c"), within_s=40), dataset.id, caller, 0)
-        core.planner.prices.congestion = 1.0  # plans move only on a congested backbone
-        list(improve(core.planner))
         core.declare(change, caller, 0)
     while core.work(0):
         core.drain(0)

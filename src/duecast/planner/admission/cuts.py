@@ -16,12 +16,10 @@ from duecast.planner.graph.flows import short_site, smallest_cuts
 from duecast.planner.kernel import Ints
 from duecast.planner.state import Planner
 from duecast.planner.timetable.plans import Holdings, Promise, after_arrival
-from duecast.planner.timetable.table import Window, free_bytes, spare_bytes
+from duecast.planner.timetable.table import Window, free_bytes
 
-MOST_CUTS, LAYERS = 6, 3
-"""Tried for a proof. The narrowest cut can hide others, so it is then widened, and the search repeated."""
-OUT_OF_REACH_ROUNDS = 8
-"""Room in the very next rounds is little use to chunks that are hops away, so it must not hide a full cut."""
+MAX_CUTS = 6
+"""Tried for a proof."""
 _END = attrgetter("end_round")
 
 
@@ -45,10 +43,6 @@ class CutProof(NamedTuple):
 def narrow_cuts(planner: Planner, promise: Promise, window: Window, chunks: Chunks) -> list[Cut]:
     """For each destination that free capacity cannot serve, the smallest cut before it. The worst come first."""
     free = free_bytes(window, np.arange(planner.timetable.links), promise.dataset.chunk_bytes)
-    return _cuts(planner, promise, free, chunks)
-
-
-def _cuts(planner: Planner, promise: Promise, free: Ints, chunks: Chunks) -> list[Cut]:
     backbone, dataset, holdings = planner.backbone, promise.dataset, planner.holdings[promise.dataset.id]
     holders = backbone.mask([site for site, held in holdings.items() if held & chunks])
     wanted, needed_bytes = backbone.mask(promise.destinations) & ~holders, chunks.bit_count() * dataset.chunk_bytes
@@ -85,28 +79,21 @@ def _crossing_bytes(promise: Promise, held: Holdings, inside: frozenset[int]) ->
     return (promise.dataset.chunks - there.bit_count()) * promise.dataset.chunk_bytes
 
 
-def prove(planner: Planner, newcomer: Promise) -> CutProof | None:
-    """A cut, and a time by which the promises and the newcomer cannot all cross it without its reserve."""
-    window, tried = planner.window(newcomer.end_round), set[frozenset[int]]()
-    reach = min(window.first + OUT_OF_REACH_ROUNDS, (window.first + window.end) // 2)
-    spare, held = spare_bytes(window, reach, planner.timetable.stretched_until), cache(partial(secured, planner))
-    for _ in range(LAYERS if window.first < window.end else 0):
-        if not (cuts := _cuts(planner, newcomer, spare, newcomer.dataset.whole)[:MOST_CUTS]):
-            break
-        for cut in cuts:
-            if cut.inside not in tried and (proof := _prove(planner, newcomer, cut, held)):
-                return proof
-            tried.add(cut.inside)
-        spare[cuts[0].links] += -(-cuts[0].needed_bytes // max(1, len(cuts[0].links)))
-    return None
+def prove(planner: Planner, newcomer: Promise, cuts: list[Cut]) -> CutProof | None:
+    """One of these cuts, and a time by which no arrangement of the promises and the newcomer can cross it."""
+    held = cache(partial(secured, planner))
+    return next(filter(None, (_prove(planner, newcomer, cut, held) for cut in cuts[:MAX_CUTS])), None)
 
 
 def _prove(planner: Planner, newcomer: Promise, cut: Cut, held: Callable[[Promise], Holdings]) -> CutProof | None:
     timetable, first = planner.timetable, planner.first_round
     cells = cut.links, slice(first - timetable.origin, None)
-    bookable = timetable.bookable[cells].sum(axis=0).cumsum()
+    limits, booked = timetable.bookable[cells], timetable.booked[cells]
+    if first >= newcomer.end_round or (booked > limits).any():  # a repair uses the reserve, which proofs do not count
+        return None
+    bookable = limits.sum(axis=0).cumsum()
     # Promises claim no more than they have booked, so there is no proof once the links have had room for the newcomer.
-    short = np.flatnonzero(bookable - timetable.booked[cells].sum(axis=0).cumsum() < cut.needed_bytes)
+    short = np.flatnonzero(bookable - booked.sum(axis=0).cumsum() < cut.needed_bytes)
     last_round = first + 1 + int(short[-1]) if len(short) else first
     if last_round < newcomer.end_round:
         return None

@@ -17,7 +17,8 @@ def objection(planner: Planner, promise: Promise) -> str | None:
 
 def _too_dear(planner: Planner, promise: Promise) -> str | None:
     """Its share of congested links would deliver more if it went to other requests."""
-    costs = {link: planner.prices.worth[link] * chunks.bit_count() for link, chunks in promise.plan.routes.items()}
+    worth = planner.prices().worth
+    costs = {link: worth[link] * chunks.bit_count() for link, chunks in promise.plan.routes.items()}
     ratio = sum(costs.values()) / (promise.dataset.chunks * len(promise.destinations))
     if ratio <= 1:
         return None

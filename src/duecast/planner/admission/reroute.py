@@ -1,64 +1,74 @@
-"""Moving other promises' bookings out of the way. Their promised finish never changes, only the way to it."""
+"""Rerouting other promises to make room for one that does not fit. Their promised finish never changes.
+
+This is rip-up and reroute: take out the bookings that block the search, book the blocked promise, and then book what
+was taken out again, by other links or in other rounds. If any of it does not fit, all of it is undone.
+"""
 
 import numpy as np
 
 from duecast.model.chunks import Chunks
-from duecast.planner.admission.cuts import Cut, must_cross_bytes, narrow_cuts
-from duecast.planner.admission.negotiation import negotiate
-from duecast.planner.routing.router import THOROUGH, Router
+from duecast.planner.admission.cuts import must_cross_bytes, narrow_cuts
+from duecast.planner.budget import Budget
 from duecast.planner.state import Planner
 from duecast.planner.timetable.plans import END, FIRST, LINK, ROUND, Promise, chunks_of
 from duecast.planner.timetable.table import Limit
 
-MOST_MOVED = 12
-"""Promises, for one newcomer. It bounds the time that an answer takes."""
+MAX_REROUTED = 12
+"""How many promises may be rerouted for the sake of one."""
 BATCH = 4
-MOST_WORK = 700_000
-"""For one newcomer: 900 trees on 40 sites, and 36 on 1,000."""
+"""How many are taken out before the blocked promise tries again."""
+MAX_PASSES = 3
+"""Of booking them all again. Each pass keeps the blocked promise further off the links that the others lacked."""
 
 
-def book_making_room(planner: Planner, promise: Promise, chunks: Chunks, limit: Limit) -> bool:
-    """Book these chunks by the mildest means that works. Call it within a draft, and drop that if it fails."""
-    with planner.at_most(MOST_WORK):
-        return _book(planner, promise, chunks, limit)
-
-
-def _book(planner: Planner, promise: Promise, chunks: Chunks, limit: Limit) -> bool:
-    if planner.book(promise, chunks, router := planner.router(promise, THOROUGH, limit)):
-        return True
-    cuts = narrow_cuts(planner, promise, planner.window(promise.end_round, limit), chunks)
-    with planner.draft() as draft:
-        if _lift_others(planner, promise, chunks, cuts, router, limit):
-            return planner.keep(draft, limit)
-    return negotiate(planner, promise, limit)
-
-
-def _lift_others(
-    planner: Planner, promise: Promise, chunks: Chunks, cuts: list[Cut], router: Router, limit: Limit
+def book_rerouting(
+    planner: Planner, promise: Promise, chunks: Chunks, bottlenecks: list[int], limit: Limit, budget: Budget
 ) -> bool:
-    """Lift out what stopped the router until the chunks fit, and then put it back."""
-    lifted: dict[Promise, Chunks] = {}
-
-    def book(whose: Promise, which: Chunks) -> bool:
-        nonlocal router
-        router = planner.router(whose, THOROUGH._replace(attempts=2), limit)
-        return planner.book(whose, which, router)
-
-    while len(lifted) < MOST_MOVED and planner.allowance.lasts:
-        links = cuts[0].links.tolist() if cuts else router.in_the_way
-        movable = _most_movable(planner, promise, set(links), cuts[0].inside if cuts else frozenset(), lifted)
-        if not movable:
-            break
-        for other, in_the_way in movable:
-            lifted[other] = planner.unbook(other, in_the_way)
-        if book(promise, chunks):
-            return all(book(other, lifted[other]) for other in sorted(lifted, key=lambda other: other.end_round))
-        cuts = narrow_cuts(planner, promise, planner.window(promise.end_round, limit), chunks)
+    """Book chunks whose search was stopped by these `bottlenecks`. Changes nothing if it fails."""
+    ripped_up: dict[Promise, Chunks] = {}
+    with planner.draft() as draft:
+        while len(ripped_up) < MAX_REROUTED and not budget.exhausted:
+            cuts = narrow_cuts(planner, promise, planner.window(promise.end_round, limit), chunks)
+            links, inside = (cuts[0].links.tolist(), cuts[0].inside) if cuts else (bottlenecks, frozenset[int]())
+            movable = _most_movable(planner, promise, set(links), inside, ripped_up)
+            if not movable and not cuts:  # a link also runs full at the end if the one before it starts it late
+                backbone = planner.backbone
+                feeders = {each for link in links for each in backbone.links_into[backbone.tails[link]]}
+                movable = _most_movable(planner, promise, feeders, inside, ripped_up)
+            if not movable:
+                break
+            for other, blocking in movable:
+                ripped_up[other] = planner.unbook(other, blocking)
+            contested: list[list[int]] = []
+            while len(contested) < MAX_PASSES and not budget.exhausted:
+                with planner.draft() as attempt:
+                    router = planner.router(promise, budget, limit)
+                    for links in contested:
+                        router.avoid(links)
+                    if not planner.book(promise, chunks, router):
+                        break
+                    lacking = _book_again(planner, ripped_up, limit, budget)
+                    attempt.kept = lacking is None
+                if lacking is None:
+                    return planner.keep(draft, limit)
+                contested.append(lacking)
+            if contested or budget.exhausted:
+                break
+            bottlenecks = router.bottlenecks
     return False
 
 
+def _book_again(planner: Planner, ripped_up: dict[Promise, Chunks], limit: Limit, budget: Budget) -> list[int] | None:
+    """Earliest deadline first. Returns None if all fit, and otherwise the links that stopped one."""
+    for other in sorted(ripped_up, key=lambda other: other.end_round):
+        router = planner.router(other, budget, limit)
+        if budget.exhausted or not planner.book(other, ripped_up[other], router):
+            return router.bottlenecks
+    return None
+
+
 def _most_movable(
-    planner: Planner, promise: Promise, links: set[int], inside: frozenset[int], lifted: dict[Promise, Chunks]
+    planner: Planner, promise: Promise, links: set[int], inside: frozenset[int], ripped_up: dict[Promise, Chunks]
 ) -> list[tuple[Promise, Chunks]]:
     """The promises with most on these links that could cross later, or need not cross at all."""
     on_links = np.zeros(planner.timetable.links, np.bool_)
@@ -67,7 +77,7 @@ def _most_movable(
     for other in planner.promises.values():
         if other.plan.first_round >= promise.end_round or links.isdisjoint(other.plan.routes):
             continue
-        if other is promise or other in lifted or other.given_up:
+        if other is promise or other in ripped_up or other.given_up:
             continue
         bookings = other.plan.until(promise.end_round)
         bookings = bookings[on_links[bookings[:, LINK]] & (bookings[:, ROUND] >= planner.first_round)]

@@ -229,7 +229,7 @@ def late_routes(planner: Planner, promise: Promise) -> list[tuple[int, Chunks]]:
     capacity = timetable.capacity[: timetable.links, planner.first_round - timetable.origin]
     closed = planner.disks.too_small_to_relay(promise.dataset) & ~backbone.mask(late) | backbone.mask(planner.down)
     usable = (capacity > 0) & ~closed[backbone.graph.head] & ~backbone.mask(planner.down)[backbone.graph.tail]
-    prices = np.where(usable, planner.prices.scarcity * capacity.max() / np.maximum(capacity, 1), np.inf)
+    prices = np.where(usable, planner.prices().scarcity * capacity.max() / np.maximum(capacity, 1), np.inf)
     routes: list[tuple[int, Chunks]] = []
     for chunks, holders in [group for group in by_holders(missing, holdings) if group[1] - planner.down][:LATE_TREES]:
         wanted = backbone.mask(late - holders) & (hops_from(backbone.graph, prices, backbone.mask(holders)) < FAR)

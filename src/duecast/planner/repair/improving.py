@@ -5,9 +5,10 @@ from collections.abc import Iterator
 
 import numpy as np
 
-from duecast.planner.kernel import Floats, Ints, kernel
+from duecast.planner.budget import Budget
+from duecast.planner.kernel import Floats, Ints
 from duecast.planner.repair.replan import still_promised
-from duecast.planner.routing.router import QUICK
+from duecast.planner.routing.prices import Prices
 from duecast.planner.state import Planner
 from duecast.planner.timetable.plans import END, FIRST, LINK, ROUND, Plan, Promise, chunks_of
 from duecast.planner.timetable.table import free_bytes
@@ -15,8 +16,6 @@ from duecast.planner.timetable.table import free_bytes
 MOVES = 20
 """Promises that are looked at again in each slot, if every link is full. With room to spare, moving gains nothing."""
 CANDIDATES = 1000
-MOST_WORK = 200_000
-"""For one move."""
 WORTH_MOVING = 0.99
 """A move must bring the cost below this share of what it was."""
 LEAST_SLOTS_LEFT = 3
@@ -26,52 +25,49 @@ CUSHION_CHUNKS = 20
 
 def improve(planner: Planner) -> Iterator[None]:
     """The plans that stand to gain most get their turn most often. Yields after each."""
-    moves, now = int(MOVES * planner.prices.congestion**2), planner.now_round
+    prices = planner.prices()
+    moves, now = int(MOVES * prices.congestion**2), planner.now_round
     if not moves:
         return
     soonest, graph = now + LEAST_SLOTS_LEFT * planner.settings.rounds, planner.backbone.graph
     settled = (each for each in planner.promises.values() if each.end_round > soonest and not each.given_up)
     candidates = heapq.nlargest(CANDIDATES, settled, lambda each: each.dataset.size_bytes * (now - each.reviewed_round))
+    scarcity = prices.scarcity
     cheapest_way_in = np.full(len(planner.backbone.names), np.inf)
-    np.minimum.at(cheapest_way_in, graph.head, planner.prices.scarcity)
+    np.minimum.at(cheapest_way_in, graph.head, scarcity)
 
     def urge(promise: Promise) -> float:
         """What it pays beyond the least that its destinations could cost, times how long it has waited."""
         least = (cheapest_way_in * planner.backbone.mask(promise.plan.served))[graph.head]
-        paid = _cost(planner, promise, promise.plan, planner.prices.scarcity)
+        paid = _cost(planner, promise, promise.plan, scarcity, prices)
         regret = paid - _spend(promise.plan.bookings, least, 0, 0.0)
         return regret * promise.dataset.chunk_bytes * (now - promise.reviewed_round)
 
     for promise in still_promised(planner, heapq.nlargest(moves, candidates, urge)):
         promise.reviewed_round = now
-        with planner.at_most(MOST_WORK):
-            _move(planner, promise)
+        _move(planner, promise, prices)
         yield
 
 
-def _move(planner: Planner, promise: Promise) -> None:
+def _move(planner: Planner, promise: Promise, prices: Prices) -> None:
     """Route again all the chunks that are not on their way, and keep that if it is cheaper."""
     before = promise.plan
     with planner.draft() as draft:
         chunks = planner.unbook(promise, promise.dataset.whole & ~chunks_of(before.until(planner.first_round)))
         free = free_bytes(planner.window(promise.end_round), np.arange(planner.timetable.links), 1)
         cushioned = free + CUSHION_CHUNKS * promise.dataset.chunk_bytes
-        prices = planner.prices.scarcity / cushioned**planner.prices.steepness
-        worth_paying = WORTH_MOVING * _cost(planner, promise, before, prices)
-        booked = planner.book(promise, chunks, planner.router(promise, QUICK))
-        if booked and _cost(planner, promise, promise.plan, prices) < worth_paying:
+        costs = prices.scarcity / cushioned**prices.steepness
+        worth_paying = WORTH_MOVING * _cost(planner, promise, before, costs, prices)
+        booked = planner.book(promise, chunks, planner.router(promise, Budget(0)))
+        if booked and _cost(planner, promise, promise.plan, costs, prices) < worth_paying:
             planner.keep(draft)
 
 
-def _cost(planner: Planner, promise: Promise, plan: Plan, prices: Floats) -> float:
-    for_each_round_early = planner.prices.for_earliness / (promise.end_round - planner.first_round)
-    return _spend(plan.bookings, prices, promise.end_round, for_each_round_early)
+def _cost(planner: Planner, promise: Promise, plan: Plan, costs: Floats, prices: Prices) -> float:
+    for_each_round_early = prices.for_earliness / (promise.end_round - planner.first_round)
+    return _spend(plan.bookings, costs, promise.end_round, for_each_round_early)
 
 
-@kernel
 def _spend(bookings: Ints, prices: Floats, end_round: int, for_each_round_early: float) -> float:
-    total = 0.0
-    for booking in bookings:
-        early = 1 + for_each_round_early * (end_round - 1 - booking[ROUND])
-        total += (booking[END] - booking[FIRST]) * prices[booking[LINK]] * early
-    return total
+    early = 1 + for_each_round_early * (end_round - 1 - bookings[:, ROUND])
+    return float(((bookings[:, END] - bookings[:, FIRST]) * early) @ prices[bookings[:, LINK]])

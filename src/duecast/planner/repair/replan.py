@@ -17,32 +17,22 @@ Both functions yield after each promise. At every yield each plan has passed the
 from collections.abc import Iterable, Iterator
 from functools import reduce
 from operator import or_
-from typing import NamedTuple
 
 import numpy as np
 
 from duecast.planner.admission.decide import fewer
-from duecast.planner.admission.reroute import book_making_room
-from duecast.planner.budget import Ration
+from duecast.planner.admission.reroute import book_rerouting
+from duecast.planner.budget import Budget
 from duecast.planner.kernel import Bools, Ints
-from duecast.planner.routing.router import THOROUGH
 from duecast.planner.state import Planner
 from duecast.planner.timetable.plans import END, FIRST, LINK, ROUND, SITE, TASK, Plan, Promise, Task, chunks_of
 from duecast.planner.timetable.table import Limit, overbooked, overbooked_rows
 
 GRACE_ROUNDS = 1
 """A booking whose chunks are not reported yet stands for this long after its round: they may be on their way."""
-MOST_SALVAGE_TRIES = 8
-
-
-class Means(NamedTuple):
-    limit: Limit = Limit.BOOKABLE
-    making_room: bool = False
-    hopeful: bool = False
-
-
-MILDEST, ROOMY, UTMOST = Means(), Means(Limit.CAPACITY, making_room=True), Means(Limit.CAPACITY, hopeful=True)
-MEANS = (MILDEST, Means(Limit.CAPACITY), ROOMY, UTMOST)
+MAX_SALVAGE_TRIES = 8
+SEARCH_WORK = 700_000
+"""For one search. A repair may spend three times as much on rerouting after a failure, and this much otherwise."""
 
 
 def release(planner: Planner, datasets: set[str]) -> Iterator[None]:
@@ -76,44 +66,46 @@ def _work_left(planner: Planner, promise: Promise, bookings: Ints) -> Ints:
     return work[~done] if done.any() else work
 
 
-def repair(planner: Planner, *, after_fault: bool) -> Iterator[None]:
+def repair(planner: Planner, budget: Budget, *, after_fault: bool) -> Iterator[None]:
     """With no new fault, it mostly tries again what failed before, and spends less on that."""
-    first_tries, last_tries = Ration(3 if after_fault else 1), Ration(2)
+    rerouting = budget.part(SEARCH_WORK * (3 if after_fault else 1))
     damaged = sorted(find_damaged(planner), key=lambda promise: promise.dataset.size_bytes)
     curable = [promise for promise in damaged if not is_hopeless(planner, promise)]
-    for means in MEANS:
+    for limit, reroute, via_down_sites in (
+        (Limit.BOOKABLE, False, False),
+        (Limit.CAPACITY, False, False),
+        (Limit.CAPACITY, True, False),
+        (Limit.CAPACITY, False, True),
+    ):
         for promise in still_promised(planner, curable):
-            if is_damaged(planner, promise, means):
-                try_to_mend(planner, promise, promise.destinations, means, first_tries)
+            if promise.given_up or strained(planner, promise, limit, via_down_sites=via_down_sites).any():
+                wanted, funds = promise.destinations, rerouting if reroute else budget
+                rebook(planner, promise, wanted, limit, funds, reroute=reroute, via_down_sites=via_down_sites)
                 yield
     crowding = {promise: _crowding(planner, promise) for promise in still_promised(planner, damaged)}
     for promise in still_promised(planner, sorted(crowding, key=lambda promise: -crowding[promise])):
-        if crowding[promise] and _hit(planner, promise, UTMOST).any():
-            yield from _salvage(planner, promise)
+        if crowding[promise] and _impossible(planner, promise).any():
+            yield from _salvage(planner, promise, budget)
     # What was given up has freed more than was missing, so some may fit after all, before any newcomer does.
+    rerouting = budget.part(2 * SEARCH_WORK)
     for promise in still_promised(planner, curable):
         if promise.given_up and any(crowding.values()):
-            try_to_mend(planner, promise, promise.destinations, ROOMY, last_tries)
+            rebook(planner, promise, promise.destinations, Limit.CAPACITY, rerouting, reroute=True)
             yield
-        if promise.id in planner.promises and is_damaged(planner, promise, UTMOST):
-            yield from _salvage(planner, promise)
+        if promise.id in planner.promises and (promise.given_up or _impossible(planner, promise).any()):
+            yield from _salvage(planner, promise, budget)
 
 
 def find_damaged(planner: Planner) -> list[Promise]:
     """The promises that lack a destination, or have bookings on links that are too full or on sites that are down."""
     timetable, graph = planner.timetable, planner.backbone.graph
-    window = timetable.window(planner.now_round, timetable.end_round, Limit.STRETCHED)
+    window = timetable.window(planner.now_round, timetable.end_round, Limit.BOOKABLE)
     too_full = overbooked_rows(window)[timetable.rows].any(axis=1)
     down = planner.backbone.mask(planner.down)
     suspect = set(np.flatnonzero(too_full | down[graph.tail] | down[graph.head]).tolist())
     damaged = dict.fromkeys(promise for promise in planner.promises.values() if promise.given_up)
     damaged |= dict.fromkeys(each for each in crossing(planner, suspect) if strained(planner, each).any())
     return list(damaged)
-
-
-def strained(planner: Planner, promise: Promise) -> Bools:
-    """Which of its bookings lie on links that are too full without their reserve, or leave a site that is down."""
-    return _hit(planner, promise, MILDEST)
 
 
 def crossing(planner: Planner, links: set[int]) -> list[Promise]:
@@ -127,40 +119,39 @@ def is_overbooked(planner: Planner, promise: Promise, links: list[int], limit: L
 
 def overbooked_cells(planner: Planner, promise: Promise, links: list[int], limit: Limit) -> set[tuple[int, int]]:
     """The (link, round) of its bookings on these links that lie beyond the limit."""
-    hit = promise.plan.bookings[_hit(planner, promise, Means(limit, hopeful=True))]
+    hit = promise.plan.bookings[strained(planner, promise, limit, via_down_sites=True)]
     return {(link, round_) for link, round_ in hit[:, [LINK, ROUND]].tolist() if link in links}
 
 
-def is_damaged(planner: Planner, promise: Promise, means: Means) -> bool:
-    return bool(promise.given_up or _hit(planner, promise, means).any())
+def rebook(
+    planner: Planner,
+    promise: Promise,
+    wanted: frozenset[int],
+    limit: Limit,
+    budget: Budget,
+    *,
+    reroute: bool = False,
+    via_down_sites: bool = False,
+) -> frozenset[int] | None:
+    """Replace the broken bookings, to serve `wanted`. With `reroute`, other promises may move too.
 
-
-def try_to_mend(planner: Planner, promise: Promise, wanted: frozenset[int], means: Means, ration: Ration) -> bool:
-    """The ration is for making room."""
-    if means.making_room and not ration.lasts:
-        return False
-    mended = _mend(planner, promise, wanted, means) is None
-    if means.making_room:
-        ration.spend(failed=not mended)
-    return mended
-
-
-def _mend(planner: Planner, promise: Promise, wanted: frozenset[int], means: Means) -> frozenset[int] | None:
-    """Replace what is broken, to serve `wanted`. If it cannot, it changes nothing and returns who was in the way."""
+    Returns None if that worked. Otherwise it changes nothing, and returns the destinations that could not be reached.
+    """
+    if reroute and budget.exhausted:
+        return wanted
+    budget = budget.part(SEARCH_WORK)
     with planner.draft() as draft:
-        if busy := planner.serve(promise, wanted, later=means.limit == Limit.CAPACITY):
+        if busy := planner.serve(promise, wanted, later=limit == Limit.CAPACITY):
             return busy
-        broken = chunks_of(
-            promise.plan.bookings[_hit(planner, promise, means) | planner.too_late(promise, promise.plan.bookings)]
-        )
-        # Its own other chunks are the first to make room.
-        chunks = planner.unbook(promise, promise.dataset.whole if means.making_room else broken)
-        router = planner.router(promise, THOROUGH, means.limit, hopeful=means.hopeful)
-        if means.making_room:
-            booked = book_making_room(planner, promise, chunks, means.limit)
-        else:
-            booked = planner.book(promise, chunks, router)
-        return None if booked and planner.keep(draft, means.limit) else router.stranded
+        bookings = promise.plan.bookings
+        void = strained(planner, promise, limit, via_down_sites=via_down_sites) | planner.too_late(promise, bookings)
+        # Before any other promise is rerouted, its own other chunks are.
+        chunks = planner.unbook(promise, promise.dataset.whole if reroute else chunks_of(bookings[void]))
+        router = planner.router(promise, budget, limit, via_down_sites=via_down_sites)
+        booked = planner.book(promise, chunks, router)
+        if reroute and not booked:
+            booked = book_rerouting(planner, promise, chunks, router.bottlenecks, limit, budget)
+        return None if booked and planner.keep(draft, limit) else router.stranded
 
 
 def still_promised(planner: Planner, promises: Iterable[Promise]) -> Iterator[Promise]:
@@ -168,17 +159,17 @@ def still_promised(planner: Planner, promises: Iterable[Promise]) -> Iterator[Pr
     return (promise for promise in promises if promise.id in planner.promises)
 
 
-def _salvage(planner: Planner, promise: Promise) -> Iterator[None]:
+def _salvage(planner: Planner, promise: Promise, budget: Budget) -> Iterator[None]:
     """Keep the destinations that the fault did not touch, and as many of the others as will fit."""
     doubtful = frozenset() if is_hopeless(planner, promise) else promise.destinations
-    for tries_left in range(MOST_SALVAGE_TRIES, -1, -1):
+    for tries_left in range(MAX_SALVAGE_TRIES, -1, -1):
         if promise.id not in planner.promises:
             return
-        unhurt = promise.plan.bookings[~_hit(planner, promise, UTMOST)]
+        unhurt = promise.plan.bookings[~_impossible(planner, promise)]
         safe = promise.plan.served - planner.sift(promise, unhurt, promise.plan.served).short
         if not (doubtful := (doubtful & promise.destinations) - safe) or not tries_left:
             break
-        stranded = _mend(planner, promise, safe | doubtful, UTMOST)
+        stranded = rebook(planner, promise, safe | doubtful, Limit.CAPACITY, budget, via_down_sites=True)
         yield
         if stranded is None:
             return
@@ -194,20 +185,27 @@ def is_hopeless(planner: Planner, promise: Promise) -> bool:
     return promise.end_round <= planner.first_round or held != promise.dataset.whole
 
 
-def _hit(planner: Planner, promise: Promise, means: Means) -> Bools:
-    """The bookings that cannot stand, by the standard of these means."""
+def strained(
+    planner: Planner, promise: Promise, limit: Limit = Limit.BOOKABLE, *, via_down_sites: bool = False
+) -> Bools:
+    """Which of its bookings lie beyond the limit, or rely on a site that is down (unless that is allowed)."""
     timetable, graph, bookings = planner.timetable, planner.backbone.graph, promise.plan.bookings
-    hit = overbooked(timetable.window(planner.now_round, timetable.end_round, means.limit.tolerated), bookings)
+    hit = overbooked(timetable.window(planner.now_round, timetable.end_round, limit), bookings)
     dead = timetable.capacity[bookings[:, LINK], planner.now_round - timetable.origin] == 0
     hit |= dead & (bookings[:, ROUND] < planner.now_round)
-    if planner.down and not means.hopeful:
+    if planner.down and not via_down_sites:
         hit |= planner.backbone.mask(planner.down)[graph.tail[bookings[:, LINK]]]
     return hit
 
 
+def _impossible(planner: Planner, promise: Promise) -> Bools:
+    """Which of its bookings cannot be carried even with the reserve, and with every site back."""
+    return strained(planner, promise, Limit.CAPACITY, via_down_sites=True)
+
+
 def _crowding(planner: Planner, promise: Promise) -> float:
     """The bytes on overfull links that giving up would free, for each destination lost."""
-    hit, bookings = _hit(planner, promise, UTMOST), promise.plan.bookings
+    hit, bookings = _impossible(planner, promise), promise.plan.bookings
     if not hit.any():
         return 0.0
     lost = planner.sift(promise, bookings[~hit], promise.plan.served).short

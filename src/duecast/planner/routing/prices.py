@@ -1,37 +1,47 @@
-"""What the planner learns about its links from slot to slot. Soft state: a new leader learns it again."""
+"""What each link costs a new tree, apart from how much it has free in the request's own window.
 
-from collections.abc import Collection
+A request with a short window does not see that a link is sold out for the rest of the day. So prices also follow each
+link's *backlog*: the share of it that is booked, over the time that holds most of the timetable's bookings. They are
+computed from the timetable for every search, and nothing is remembered.
+"""
+
+from typing import NamedTuple
 
 import numpy as np
 
 from duecast.planner.kernel import Floats
-from duecast.planner.timetable.plans import Promise
-from duecast.planner.timetable.table import Timetable
+from duecast.planner.timetable.table import Timetable, free_bytes
 
+BACKLOG_SHARE = 0.9
+"""The backlog is measured up to the round by which this share of all booked bytes is due."""
 KNEE = 0.3
 """With a smaller backlog a link is all but free."""
 WORTH_AT_KNEE = 0.75
-"""A good tree delivers nearly one destination-byte for each byte on a link, and that must stay worthwhile."""
 SLOPE = 0.5
-TARGET, PACE, MOST_PRESSURE = 0.8, 0.03, 4.0
-"""While a link's backlog stays above the target, its worth grows at this pace in every slot."""
 IN_TREES = 3.0
-"""How much a link's worth counts in the search for trees, beside the 1 that any link costs."""
 EARLY = 6.0
 """See `Prices.for_earliness`."""
 
 
-class Prices:
-    """Everything follows from each link's backlog. journal/prices.md has the formulas that were tried."""
+class Prices(NamedTuple):
+    backlog: Floats
+    """Of each link, from 0 to 1."""
 
-    def __init__(self, links: int) -> None:
-        self.worth: Floats = np.zeros(links)
+    @property
+    def congestion(self) -> float:
+        """The mean backlog."""
+        return float(self.backlog.mean()) if len(self.backlog) else 0.0
+
+    @property
+    def worth(self) -> Floats:
         """What a byte on each link could earn from other requests, in destination-bytes."""
-        self.scarcity: Floats = np.ones(links)
-        """A factor on each link's price in the search for trees. A short window alone would not show a backlog."""
-        self.congestion = 0.0
-        """The mean backlog, from 0 to 1."""
-        self._pressure = np.zeros(links)
+        rise: Floats = np.minimum(1, self.backlog / KNEE) ** 4
+        return WORTH_AT_KNEE * rise * np.exp(SLOPE * (self.backlog - KNEE))
+
+    @property
+    def scarcity(self) -> Floats:
+        """A factor on each link's price."""
+        return 1 + IN_TREES * self.worth
 
     @property
     def steepness(self) -> float:
@@ -46,20 +56,11 @@ class Prices:
         """
         return EARLY * self.steepness**3
 
-    def learn(self, timetable: Timetable, promises: Collection[Promise], first_round: int) -> None:
-        backlog = _backlog(timetable, promises, first_round)
-        self._pressure = (self._pressure + PACE * (backlog - TARGET)).clip(0, MOST_PRESSURE)
-        rise = np.minimum(1, backlog / KNEE) ** 4
-        self.worth = WORTH_AT_KNEE * rise * np.exp(SLOPE * (backlog - KNEE) + self._pressure)
-        self.scarcity = 1 + IN_TREES * self.worth
-        self.congestion = float(backlog.mean())
 
-
-def _backlog(timetable: Timetable, promises: Collection[Promise], first_round: int) -> Floats:
-    """The share of each link that is booked, over the time that nine in ten promises have left."""
-    if not promises:
-        return np.zeros(timetable.links)
-    end_round = max(first_round + 1, int(np.quantile([promise.end_round for promise in promises], 0.9)))
-    cells = slice(timetable.links), slice(first_round - timetable.origin, end_round - timetable.origin)
-    shares: Floats = timetable.booked[cells].sum(axis=1) / np.maximum(1, timetable.bookable.sums(*cells))
-    return shares.clip(0, 1)
+def current_prices(timetable: Timetable, first_round: int) -> Prices:
+    first = first_round - timetable.origin
+    booked_by = timetable.round_bytes[first:].cumsum()
+    rounds = int(np.searchsorted(booked_by, BACKLOG_SHARE * booked_by[-1])) + 1
+    bookable = timetable.bookable.sums(slice(timetable.links), slice(first, first + rounds))
+    free = free_bytes(timetable.window(first_round, first_round + rounds), np.arange(timetable.links), 1)
+    return Prices((bookable - free) / np.maximum(1, bookable))

@@ -3,16 +3,18 @@
 A link's price rises as it fills, so a large copy spreads over several trees and a small one avoids scarce links.
 Prices alone do not see that a cut is about to run out, and the first stripes may cross it twice. So a search that
 comes close starts again, with finer stripes and a toll on the links that stopped it.
+
+The first few trees are not subject to the search's budget, so that every request gets the same basic search however
+large the backbone is. The budget pays for the trees beyond those, and for starting again.
 """
 
 from collections.abc import Mapping
 from dataclasses import dataclass
-from typing import NamedTuple
 
 import numpy as np
 
 from duecast.model.chunks import Chunks
-from duecast.planner.budget import Allowance
+from duecast.planner.budget import Budget
 from duecast.planner.graph.backbone import Backbone
 from duecast.planner.graph.flows import short_site
 from duecast.planner.graph.steiner import hops_from, steiner_tree
@@ -22,23 +24,13 @@ from duecast.planner.routing.stripes import book_late, carry, numbered, parents_
 from duecast.planner.timetable.plans import Holdings, as_flags
 from duecast.planner.timetable.table import Timetable, Window, earliness, free_bytes
 
-
-class Effort(NamedTuple):
-    attempts: int
-    trees: int
-    """The most in one attempt, for a group of chunks that the same sites hold."""
-    bite: float
-    """A stripe takes at most one part in this many of what its tree can carry, so that prices follow ..."""
-    stripes: int
-    """... but need not be smaller than one part in this many of its group. This doubles with each attempt."""
-    polish: bool = True
-    """Without it a tree is found three times as fast, and is a little dearer."""
-
-
-QUICK = Effort(attempts=1, trees=16, bite=3, stripes=12)
-ROUGH = Effort(attempts=1, trees=40, bite=1.5, stripes=4, polish=False)
-THOROUGH = Effort(attempts=4, trees=100, bite=2, stripes=6)
-
+FIRST_TREES, MAX_TREES = 16, 100
+"""In one attempt, for a group of chunks that the same sites hold: whatever the budget, and at most."""
+MAX_ATTEMPTS = 4
+BITE = 2.0
+"""A stripe takes at most one part in this many of what its tree can carry, so that prices can follow."""
+STRIPES = 8
+"""A stripe need not be smaller than one part in this many of its group. This doubles with each attempt."""
 CLOSE = 0.6
 """The share of the chunks that a second attempt must have placed to be worth another."""
 TOLL = 3.0
@@ -73,15 +65,19 @@ class Router:
         window: Window,
         tolls: Floats,
         prices: Prices,
-        effort: Effort,
-        allowance: Allowance,
+        budget: Budget,
+        *,
+        polish: bool,
     ) -> None:
-        """`tolls` multiplies each link's price. Infinity closes the link."""
+        """`tolls` multiplies each link's price, and infinity closes the link.
+
+        Without `polish` a tree is found three times as fast, and costs a little more.
+        """
         self._backbone, self._timetable, self.window, self.tolls = backbone, timetable, window, tolls
-        self._prices, self._effort, self._allowance = prices, effort, allowance
+        self._prices, self._budget, self._polish = prices, budget, polish
         self.trees = self.placed = 0
         """The trees that it has searched for, and the chunks that its last attempt placed."""
-        self.in_the_way: list[int] = []
+        self.bottlenecks: list[int] = []
         self.stranded: frozenset[int] = frozenset()
         """After a search that failed: the links that stopped it, and the wanted sites behind them."""
 
@@ -95,9 +91,9 @@ class Router:
         self._set_ends(demand.arrival_rounds)
         free = self._free_on(np.arange(self._timetable.links))
         free[np.isinf(self.tolls)] = 0
-        for attempt in range(self._effort.attempts):
+        for attempt in range(MAX_ATTEMPTS):
             self._found: list[Ints] = []
-            self._free, self._stripes, self.placed = free.copy(), self._effort.stripes << attempt, 0
+            self._free, self._stripes, self.placed = free.copy(), STRIPES << attempt, 0
             try:
                 if all(self._route_group(*group) for group in groups):
                     return self._found
@@ -105,10 +101,14 @@ class Router:
                 for bookings in self._found:
                     self._timetable.add(bookings, -demand.chunk_bytes)
             far_off = self.placed < (CLOSE * demand.chunks.bit_count() if attempt else 1)
-            if far_off or not self._allowance.lasts or self.trees > 2 * self._effort.trees:
+            if far_off or self._budget.exhausted or self.trees > 2 * MAX_TREES:
                 break
-            self.tolls[self.in_the_way] *= TOLL
+            self.avoid(self.bottlenecks)
         return None
+
+    def avoid(self, links: list[int]) -> None:
+        """Make these links dearer for the rest of this search."""
+        self.tolls[links] *= TOLL
 
     def _set_ends(self, arrival_rounds: Mapping[int, int]) -> None:
         """The search ends with the last arrival. Links into a site that needs longer to land close before that."""
@@ -136,19 +136,20 @@ class Router:
         chunks = np.flatnonzero(as_flags([group], group.bit_length())[0])
         holders, wanted = self._backbone.mask(sources), self._backbone.mask(sinks)
         graph, left, smallest = self._backbone.graph, len(chunks), -(-len(chunks) // self._stripes)
-        detours, failures, hindrances = np.ones(len(self._free)), 0, set()
+        detours, failures, ran_full = np.ones(len(self._free)), 0, set()
         early = earliness(self._window, np.arange(len(self._free)), self._chunk_bytes, 2 * smallest)
-        for trees in range(self._effort.trees):
+        for_earliness = self._prices.for_earliness
+        for trees in range(MAX_TREES):
             if (trees or not self._found) and self._is_cut_off(holders, wanted, left, thorough=trees > 0):
                 return False
             tree = self._cheapest_tree(
-                holders, wanted, detours * (1 + self._prices.for_earliness * early), shallow=failures > PATIENCE // 2
+                holders, wanted, detours * (1 + for_earliness * early), shallow=failures > PATIENCE // 2
             )
             if not len(tree):
                 return False
             room, parents = self._room_on(tree), parents_in(graph, tree)
             most, narrowest = carry(room, parents)
-            if count := min(left, most, max(smallest, int(most // self._effort.bite))):
+            if count := min(left, most, max(smallest, int(most // BITE))):
                 self._book(
                     tree, numbered(book_late(room, tree, parents, self._window.first, left - count, left), chunks)
                 )
@@ -158,19 +159,19 @@ class Router:
                 return True
             if count == most:
                 detours[tree[narrowest]] *= 4
-                hindrances.add(int(tree[narrowest]))
+                ran_full.add(int(tree[narrowest]))
                 failures += count * 50 < left
-            if failures > PATIENCE:
+            if failures > PATIENCE or (trees + 1 >= FIRST_TREES and self._budget.exhausted):
                 break
         behind = graph.head[tree[_subtree(parents, narrowest)]]
-        self.in_the_way, self.stranded = sorted(hindrances), frozenset(behind[wanted[behind]].tolist())
+        self.bottlenecks, self.stranded = sorted(ran_full), frozenset(behind[wanted[behind]].tolist())
         return False
 
     def _is_cut_off(self, holders: Bools, wanted: Bools, chunks: int, *, thorough: bool) -> bool:
         """Whether some cut has too little room left, even with no regard to time. It saves a long search."""
         inside = short_site(self._backbone.graph, self._free, holders, wanted, chunks * self._chunk_bytes, thorough)
         if cut_off := bool(inside.any()):
-            self.in_the_way, self.stranded = self._backbone.links_entering(inside).tolist(), _members(inside & wanted)
+            self.bottlenecks, self.stranded = self._backbone.links_entering(inside).tolist(), _members(inside & wanted)
         return cut_off
 
     def _cheapest_tree(self, holders: Bools, wanted: Bools, detours: Floats, *, shallow: bool) -> Ints:
@@ -178,13 +179,13 @@ class Router:
         prices = _prices(self._free, self.tolls, detours, self._prices.steepness)
         hops = hops_from(graph, prices, holders)
         least = int(hops[wanted].max())
-        if least > rounds or not self._allowance.lasts:
-            self.in_the_way, self.stranded = [], _members(wanted & (hops > rounds))
+        if least > rounds or self._budget.stopped:
+            self.bottlenecks, self.stranded = [], _members(wanted & (hops > rounds))
             return np.empty(0, np.int64)
         self.trees += 1
-        self._allowance.spend(len(prices) * (POLISHING if self._effort.polish else 1))
+        self._budget.spend(len(prices) * (POLISHING if self._polish else 1))
         depth = least if shallow else min(rounds, max(least + 1, int(rounds // DEPTH_SHARE)))
-        return steiner_tree(graph, prices, holders, wanted, depth, self._effort.polish)
+        return steiner_tree(graph, prices, holders, wanted, depth, self._polish)
 
     def _book(self, tree: Ints, bookings: Ints) -> None:
         self._found.append(bookings)

@@ -30,15 +30,15 @@ class Limits:
         unlimited = len(self._shared)
         self._first_own = unlimited + 1 + len(disk_bytes)
         self._own: dict[int, int] = {}
-        self.tables: Ints = np.empty((3, self._first_own + len(rates), rounds), np.int64)
-        """Bookable, stretched and capacity. The room for every link's own takes no memory until it is used."""
+        self.tables: Ints = np.empty((2, self._first_own + len(rates), rounds), np.int64)
+        """Indexed by `Limit`. The room for every link's own takes no memory until it is used."""
         disks = np.arange(unlimited + 1, self._first_own).repeat(2)
         self.pattern: Ints = np.concatenate([np.full(len(rates) + 1, unlimited), disks])
         for steady, index in self._shared.items():
             self._lay_out(index, steady)
         self.tables[:, unlimited] = UNLIMITED
         for index, size_bytes in enumerate(disk_bytes, unlimited + 1):
-            self.tables[:, index] = self._steady(size_bytes)[[0, 0, 2]]  # no elbow room, as no cut watches over a disk
+            self.tables[:, index] = self._steady(size_bytes)
         for link, each in enumerate(rates):
             self.set_rates(link, each)
 
@@ -49,7 +49,7 @@ class Limits:
 
     def _lay_out(self, index: int, rates: Rates) -> None:
         """A round in which the rate changes gets the lowest of its rates."""
-        capacity, round_s = self.tables[2, index], self._settings.round_s
+        capacity, round_s = self.tables[1, index], self._settings.round_s
         for step, (since_s, rate_bps) in enumerate(rates):
             size_bytes = int(rate_bps / 8 * round_s * self._settings.payload_share)
             column = max(0, self._settings.round_at(since_s) - self._origin) if step else 0
@@ -60,11 +60,8 @@ class Limits:
     def _steady(self, size_bytes: int) -> Ints:
         """Each limit in each round, of a steady capacity."""
         if size_bytes not in self._steady_rows:
-            reserve = self._settings.reserve
-            bookable = self._less(size_bytes, reserve)
-            stretched = self._less(size_bytes, reserve - min(self._settings.elbow_room, reserve / 3))
-            rows = bookable, np.maximum(bookable, stretched), np.full_like(bookable, size_bytes)
-            self._steady_rows[size_bytes] = np.stack(rows)
+            bookable = self._less(size_bytes, self._settings.reserve)
+            self._steady_rows[size_bytes] = np.stack([bookable, np.full_like(bookable, size_bytes)])
         return self._steady_rows[size_bytes]
 
     def _less(self, size_bytes: int, reserve: float) -> Ints:

@@ -2,6 +2,9 @@
 
 Rows are the links, then one row without a limit, then a writing and a reading row for each site with a slow disk.
 A booking takes the same bytes from three rows: its link, its receiver's writing and its sender's reading.
+
+A search begins by asking what every link has free in its window. Over 1,000 sites and a day that is eight million
+cells, so the timetable keeps a summary of each block of rounds, which is worked out again only after it has changed.
 """
 
 from enum import IntEnum
@@ -13,8 +16,12 @@ from duecast.model.orders import Rates
 from duecast.model.settings import Settings
 from duecast.planner.graph.backbone import Backbone
 from duecast.planner.kernel import Bools, Floats, Ints, kernel
-from duecast.planner.timetable.limits import ByRow, Limits
+from duecast.planner.timetable.limits import UNLIMITED, ByRow, Limits
 from duecast.planner.timetable.plans import END, FIRST, LINK, ROUND
+
+BLOCK_ROUNDS = 32
+_TOTAL, _SMALLEST, _LARGEST = range(3)
+"""The summary of a block: the sum of its gaps, the smallest (0 if the summary is out of date) and the largest."""
 
 
 class Limit(IntEnum):
@@ -22,15 +29,8 @@ class Limit(IntEnum):
 
     BOOKABLE = 0
     """All but the reserve."""
-    STRETCHED = 1
-    """And the elbow room, for a request that no cut forbids, but that does not fit the gaps which others left."""
-    CAPACITY = 2
-    """Only for repairs."""
-
-    @property
-    def tolerated(self) -> "Limit":
-        """What is in the elbow room may stay there."""
-        return max(self, Limit.STRETCHED)
+    CAPACITY = 1
+    """The reserve too. Only repairs after a failure may use it."""
 
 
 class Window(NamedTuple):
@@ -44,6 +44,8 @@ class Window(NamedTuple):
     origin: int
     first: int
     end: int
+    summaries: Ints
+    """For each link and each block of columns, the room that is left below this limit."""
 
 
 class Timetable:
@@ -59,11 +61,11 @@ class Timetable:
         """For each link, the three rows that it uses."""
         self.rates: list[Rates] = [((0.0, rate_bps),) for rate_bps in backbone.nominal_bps]
         self._disk_bytes = [int(rate_bps / 8 * settings.round_s) for rate_bps in backbone.disk_bps.values()]
-        self.stretched_until: Ints = np.zeros(self.links, np.int64)
-        """For each link, a round from which nothing has ever been booked beyond `bookable`."""
         self.origin = now_round
         """The round of the first column. Earlier rounds are forgotten."""
         self.booked = np.zeros((self.links + 1 + 2 * len(self._disk_bytes), 0), np.int64)
+        self.round_bytes: Ints = np.zeros(0, np.int64)
+        """For each column, what is booked on all links together."""
         self.cover(now_round, now_round + 1)
 
     @property
@@ -78,34 +80,40 @@ class Timetable:
         self.origin = max(self.origin, now_round)
         self.booked = np.zeros((len(kept), (end_round - self.origin) * 3 // 2 + 1), np.int64)
         self.booked[:, : kept.shape[1]] = kept
+        self.round_bytes = np.zeros(self.booked.shape[1], np.int64)
+        self.round_bytes[: kept.shape[1]] = kept[: self.links].sum(axis=0)
+        self._summaries = np.zeros((len(Limit), self.links, self.booked.shape[1] // BLOCK_ROUNDS + 1, 3), np.int64)
         self._limits = limits = Limits(self._settings, self.rates, self._disk_bytes, self.origin, self.booked.shape[1])
-        self.bookable, self.stretched, self.capacity = (ByRow(table, limits.pattern) for table in limits.tables)
+        self.bookable, self.capacity = (ByRow(table, limits.pattern) for table in limits.tables)
 
     def set_rates(self, link: int, rates: Rates) -> None:
         self.rates[link] = rates
         self._limits.set_rates(link, rates)
+        self._summaries[:, link] = 0
 
     def window(self, first: int, end: int, limit: Limit = Limit.BOOKABLE) -> Window:
         assert self.origin <= first <= end <= self.end_round, "call cover() first"
-        return Window(self._limits.tables[limit], self._limits.pattern, self.booked, self.rows, self.origin, first, end)
+        limits, summaries = self._limits, self._summaries[limit]
+        return Window(limits.tables[limit], limits.pattern, self.booked, self.rows, self.origin, first, end, summaries)
 
     def add(self, bookings: Ints, chunk_bytes: int) -> None:
         """A negative size takes the bookings away. The last chunk of a dataset counts as a whole one."""
-        bookable, pattern = self.bookable.table, self._limits.pattern
-        _add(self.booked, bookable, pattern, self.rows, self.origin, self.stretched_until, bookings, chunk_bytes)
+        _add(self.booked, self.round_bytes, self._summaries, self.rows, self.origin, bookings, chunk_bytes)
 
 
 @kernel
 def _add(
-    booked: Ints, bookable: Ints, pattern: Ints, rows: Ints, origin: int, until: Ints, bookings: Ints, chunk_bytes: int
+    booked: Ints, round_bytes: Ints, summaries: Ints, rows: Ints, origin: int, bookings: Ints, chunk_bytes: int
 ) -> None:
-    for booking in bookings:
-        link, column = booking[LINK], booking[ROUND] - origin
+    for index in range(len(bookings)):
+        link, column = bookings[index, LINK], bookings[index, ROUND] - origin
         if column >= 0:
-            for row in rows[link]:
-                booked[row, column] += (booking[END] - booking[FIRST]) * chunk_bytes
-            if booked[link, column] > bookable[pattern[link], column]:
-                until[link] = max(until[link], booking[ROUND] + 1)
+            size_bytes = (bookings[index, END] - bookings[index, FIRST]) * chunk_bytes
+            round_bytes[column] += size_bytes
+            for use in range(rows.shape[1]):
+                booked[rows[link, use], column] += size_bytes
+            for limit in range(len(summaries)):
+                summaries[limit, link, column // BLOCK_ROUNDS, _SMALLEST] = 0
 
 
 @kernel
@@ -135,48 +143,56 @@ def overbooked_rows(window: Window) -> Bools:
 
 
 @kernel
-def free_bytes(window: Window, rows: Ints, chunk_bytes: int) -> Ints:
-    """What each of these rows has free in the window, leaving out gaps that are smaller than a chunk."""
-    free = np.zeros(len(rows), np.int64)
-    for index, row in enumerate(rows):
-        limit = window.limit[window.pattern[row], window.first - window.origin : window.end - window.origin]
-        booked = window.booked[row, window.first - window.origin : window.end - window.origin]
-        total = 0
-        for column in range(len(limit)):
-            gap = limit[column] - booked[column]
-            total += gap if gap >= chunk_bytes else 0
+def free_bytes(window: Window, links: Ints, chunk_bytes: int) -> Ints:
+    """What each of these links has free in the window, leaving out gaps that are smaller than a chunk."""
+    limit, booked, summaries = window.limit, window.booked, window.summaries
+    free, end = np.zeros(len(links), np.int64), window.end - window.origin
+    for index, link in enumerate(links):
+        column, own, total = window.first - window.origin, window.pattern[link], 0
+        while column < end:
+            block = column // BLOCK_ROUNDS
+            stop = min(end, (block + 1) * BLOCK_ROUNDS)
+            if stop - column == BLOCK_ROUNDS:
+                if not summaries[link, block, _SMALLEST]:
+                    _summarize(limit, booked, summaries, link, own, block)
+                if summaries[link, block, _SMALLEST] >= chunk_bytes:
+                    column, total = stop, total + summaries[link, block, _TOTAL]
+                elif summaries[link, block, _LARGEST] < chunk_bytes:
+                    column = stop
+            for each in range(column, stop):
+                gap = limit[own, each] - booked[link, each]
+                total += gap if gap >= chunk_bytes else 0
+            column = stop
         free[index] = total
     return free
 
 
 @kernel
-def spare_bytes(window: Window, reach: int, stretched_until: Ints) -> Ints:
-    """What each link has free in the window from round `reach` on, less what it owes to the elbow room at any time."""
-    spare = np.zeros(len(stretched_until), np.int64)
-    for link in range(len(spare)):
-        limit, booked = window.limit[window.pattern[link]], window.booked[link]
-        first, middle, end = window.first - window.origin, reach - window.origin, window.end - window.origin
-        total = min(0, limit[first:middle].sum() - booked[first:middle].sum())
-        least = total = total + limit[middle:end].sum() - booked[middle:end].sum()
-        for column in range(end, stretched_until[link] - window.origin):
-            total += limit[column] - booked[column]
-            least = min(least, total)
-        spare[link] = max(0, least)
-    return spare
+def _summarize(limit: Ints, booked: Ints, summaries: Ints, link: int, own: int, block: int) -> None:
+    total, smallest, largest = 0, UNLIMITED, 0
+    for column in range(block * BLOCK_ROUNDS, (block + 1) * BLOCK_ROUNDS):
+        gap = limit[own, column] - booked[link, column]
+        if gap > 0:
+            total, smallest, largest = total + gap, min(smallest, gap), max(largest, gap)
+    summaries[link, block, _TOTAL] = total
+    summaries[link, block, _SMALLEST] = smallest
+    summaries[link, block, _LARGEST] = largest
 
 
 @kernel
 def earliness(window: Window, links: Ints, chunk_bytes: int, chunks: int) -> Floats:
     """How far before the window's end the last room for so many chunks lies on each link, as a share of the window."""
-    shares, rounds = np.ones(len(links)), window.end - window.first
+    limit, booked, summaries = window.limit, window.booked, window.summaries
+    shares, first, last = np.ones(len(links)), window.first - window.origin, window.end - window.origin - 1
     for index, link in enumerate(links):
-        left_bytes, total = chunks * chunk_bytes, 0.0
-        for back in range(rounds):
-            column = window.end - window.origin - 1 - back
-            gap = min(left_bytes, window.limit[window.pattern[link], column] - window.booked[link, column])
-            if gap >= min(left_bytes, chunk_bytes):
-                left_bytes, total = left_bytes - gap, total + float(gap) * back
-                if not left_bytes:
-                    break
-        shares[index] = (total / max(1, rounds) + left_bytes) / (chunks * chunk_bytes)
+        left_bytes, total, column, own = chunks * chunk_bytes, 0.0, last, window.pattern[link]
+        while left_bytes and column >= first:
+            block, gap = column // BLOCK_ROUNDS, limit[own, column] - booked[link, column]
+            if summaries[link, block, _SMALLEST] and summaries[link, block, _LARGEST] < chunk_bytes:
+                column = block * BLOCK_ROUNDS
+            elif gap >= chunk_bytes:
+                gap = min(gap, left_bytes)
+                left_bytes, total = left_bytes - gap, total + float(gap) * (last - column)
+            column -= 1
+        shares[index] = (total / max(1, last + 1 - first) + left_bytes) / (chunks * chunk_bytes)
     return shares

@@ -1,20 +1,18 @@
 import random
-from itertools import product
+from functools import partial
 from typing import Any
 
-import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from bench.oracle import Copy
-from bench.refusals import SETTINGS, ask, examine, random_copy, small_backbone
+from bench.refusals import SETTINGS, ask, random_copy, small_backbone
 from duecast.model.dataset import Dataset
 from duecast.model.topology import Link, Site, Topology
 from duecast.model.units import GBPS
-from duecast.planner.admission import reroute as making_room
-from duecast.planner.admission.decide import ASAP, admit, earliest
-from duecast.planner.admission.timed_trees import NO_CELL, timed_tree
-from duecast.planner.graph.steiner import make_graph, steiner_tree
+from duecast.planner.admission.decide import admit, asap
+from duecast.planner.budget import Budget
+from duecast.planner.graph.steiner import steiner_tree
 from duecast.planner.kernel import Ints
 from duecast.planner.repair.replan import release, repair
 from duecast.planner.routing import router as routing
@@ -45,15 +43,6 @@ def test_a_promise_gives_up_its_route_to_a_newcomer_that_has_no_other() -> None:
     assert_sound(planner)
 
 
-def test_negotiation_fits_what_lifting_cannot(monkeypatch: pytest.MonkeyPatch) -> None:
-    def needless() -> int:
-        return sum(examine(seed).share_rearranged >= 1.05 for seed in range(15, 27))
-
-    assert needless() == 0
-    monkeypatch.setattr(making_room, "negotiate", lambda *_, **__: False)
-    assert needless() > 0
-
-
 @pytest.mark.parametrize("seed", range(8))
 def test_a_no_changes_nothing_and_a_yes_breaks_nothing(seed: int) -> None:
     """With slow disks, chunks of several sizes, copies that several sites hold in part, and a link that fails."""
@@ -67,7 +56,7 @@ def test_a_no_changes_nothing_and_a_yes_breaks_nothing(seed: int) -> None:
         planner.holdings[dataset.id] = {rng.randrange(len(sites)): dataset.whole // 7, copy.source: dataset.whole}
         before = {promise: promise.plan for promise in planner.promises.values()}
         promise = Promise(dataset.id, dataset, frozenset(copy.destinations), planner.first_round + copy.rounds)
-        if admit(planner, promise):
+        if admit(planner, promise, Budget()):
             assert all(each.plan.served == plan.served for each, plan in before.items())
         else:
             assert all(each.plan is plan for each, plan in before.items())
@@ -75,41 +64,30 @@ def test_a_no_changes_nothing_and_a_yes_breaks_nothing(seed: int) -> None:
             planner.advance(SETTINGS.round_s)
             planner.timetable.set_rates(rng.randrange(planner.timetable.links), ((0.0, 20 * GBPS),))
             list(release(planner, set()))
-            list(repair(planner, after_fault=True))
+            list(repair(planner, Budget(), after_fault=True))
         assert_sound(planner)
 
 
-@pytest.mark.parametrize("farthest_first", [False, True])
-def test_a_timed_tree_is_in_order_and_a_single_path_is_the_cheapest(farthest_first: bool) -> None:
-    pairs = [(a, b) for a, b in product(range(4), repeat=2) if a != b]
-    graph, holders, rng = make_graph(4, *zip(*pairs, strict=True)), np.arange(4) == 0, np.random.default_rng(0)
-    for _ in range(200):
-        price = np.where(rng.random((3, 12)) < 0.6, np.inf, np.exp(rng.normal(size=(3, 12))))
-        walks = [(0, 0.0)]
-        for prices in price:
-            walks += [(b, cost + prices[link]) for at, cost in walks for link, (a, b) in enumerate(pairs) if a == at]
-        cheapest = [min(cost for at, cost in walks if at == site) for site in range(4)]
-
-        via, found = timed_tree(graph, price, holders, np.arange(4) == 3, farthest_first)
-        assert (price.ravel()[via[via != NO_CELL]].sum() if found else np.inf) == pytest.approx(cheapest[3])
-
-        via, found = timed_tree(graph, price, holders, ~holders, farthest_first)
-        assert found == np.isfinite(cheapest).all()
-        for site in range(1, 4) if found else ():
-            step, link = divmod(via[site], 12)
-            assert graph.head[link] == site
-            assert via[graph.tail[link]] // 12 < step
-
-
-def test_a_search_that_has_used_up_its_allowance_fails_and_changes_nothing(monkeypatch: pytest.MonkeyPatch) -> None:
+def test_a_search_without_a_budget_reroutes_nobody_and_costs_the_next_search_nothing() -> None:
     planner = planner_on("ab bc cd da be")
-    assert ask(planner, "either way round", Copy(0, [2], 800, 20))
-    with monkeypatch.context() as patch:
-        patch.setattr(making_room, "MOST_WORK", 1)
-        patch.setattr(making_room, "negotiate", lambda *_, **__: False)
-        assert not ask(planner, "in a hurry", Copy(0, [4], 940, 20))
+    assert ask(planner, "either way round", Copy(0, [2], 800, 20), Budget(0))
+    assert not ask(planner, "no budget", Copy(0, [4], 940, 20), Budget(0))
     assert_sound(planner)
-    assert ask(planner, "at leisure", Copy(0, [4], 940, 20))
+    assert ask(planner, "a full budget", Copy(0, [4], 940, 20))
+
+
+def test_a_search_that_is_stopped_at_any_point_changes_nothing() -> None:
+    for polls in range(200):
+        planner, left = planner_on("ab bc cd da be"), iter([False] * polls)
+        assert ask(planner, "either way round", Copy(0, [2], 800, 20))
+        before = planner.promises["either way round"].plan
+        accepted = ask(planner, "all of a to b", Copy(0, [4], 940, 20), Budget(should_stop=partial(next, left, True)))
+        assert_sound(planner)
+        if accepted:
+            break
+        assert planner.promises["either way round"].plan is before
+    assert accepted
+    assert polls > 3
 
 
 def test_the_search_for_the_earliest_finish_turns_rough_once_its_work_is_done(monkeypatch: pytest.MonkeyPatch) -> None:
@@ -124,7 +102,8 @@ def test_the_search_for_the_earliest_finish_turns_rough_once_its_work_is_done(mo
         return steiner_tree(*arguments)
 
     monkeypatch.setattr(routing, "steiner_tree", search)
-    found = earliest(planner, Promise("soon", dataset, frozenset({2, 4}), 0), 1000, ASAP._replace(work=1))
+    found = asap(planner, Promise("soon", dataset, frozenset({2, 4}), 0), 1000, Budget(0))
     assert found
     assert planner.still_fits(Promise("soon", dataset, found.destinations, found.end_round), found.plan)
-    assert sum(polished) <= 1
+    assert polished
+    assert not any(polished)
