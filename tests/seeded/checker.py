@@ -8,12 +8,14 @@ from functools import partial
 
 from duecast.controller.state_machine import Core
 from duecast.model.api import RequestView
+from duecast.model.chunks import Chunks
 from duecast.model.errors import NotFound
 from duecast.model.events import Event
-from duecast.model.orders import Orders, rate_at
+from duecast.model.orders import Inventory, Orders, rate_at
 from duecast.mover.core.stock import Stored
 from duecast.mover.core.troubles import MOST_KEPT
 from duecast.mover.protocol import MANIFEST, Ask, ToSender
+from tests.controller.state_machine.replicated import believed_holdings
 from tests.seeded.outages import Outage, Outages
 from tests.seeded.world import CONTROL, EPOCH_S, World
 
@@ -69,6 +71,8 @@ class Checker:
         """For each site, the promises in any orders that its mover has had since it started, or found on its disk."""
         self._ordered: set[str] = set()
         """The requests that any mover has ever had orders for."""
+        self._held: dict[tuple[str, int], dict[str, Chunks]] = {}
+        """All that a mover held when it made an inventory for a leader, by its boot and that one's number."""
         self._refused: set[str] = set()
         self._reached_s: dict[str, float] = {}
         """A leader has had the time to tell that mover of every promise given by then."""
@@ -93,6 +97,19 @@ class Checker:
             self.promises[view.id] = promise = Promised(view, given_s, due_s)
             if due_s > now_s:
                 self._world.after(due_s - now_s, partial(self._falls_due, promise))
+
+    def followed(self, differences: object) -> None:
+        self.require(not differences, "a standby has the leader's state", differences)
+
+    def reported(self, inventory: Inventory, held: dict[str, Chunks]) -> None:
+        self._held[inventory.boot, inventory.number] = held
+
+    def first_report(self, inventory: Inventory, core: Core) -> None:
+        """However little it says, a new leader must now know all that the site holds."""
+        held = self._held[inventory.boot, inventory.number]
+        for dataset, chunks in believed_holdings(core, inventory.site).items():
+            known = dataset in held if chunks is None else chunks == held.get(dataset, 0)
+            self.require(known, "a new leader knows what sites hold", (inventory.site, dataset[:8], chunks))
 
     def took_over(self, core: Core) -> None:
         for view in self._answers.values():

@@ -2,7 +2,7 @@
 
 from duecast.mover.core.pacer import Pacer
 from tests.seeded.checker import Checker
-from tests.seeded.controller import Leader, Ledger
+from tests.seeded.controller import Controller, Ledger
 from tests.seeded.mover import ROOMY_BYTES, Disk, Mover
 from tests.seeded.sender import Wire
 from tests.seeded.world import World
@@ -16,6 +16,7 @@ class Cluster:
         for site in world.neighbours:
             small_bytes = world.settings.chunk_bytes * world.rng.randint(20, 300)
             self.boot(site, Disk(space_bytes=small_bytes if world.rng.random() < 0.15 else ROOMY_BYTES))
+        self._standby: Controller | None = None
         self.elect()
 
     def boot(self, site: str, disk: Disk) -> None:
@@ -24,4 +25,12 @@ class Cluster:
         self.movers[site] = Mover(self.world, self.checker, site, disk, self.wires)
 
     def elect(self) -> None:
-        self.leader = Leader(self.world, self.checker, self.ledger)
+        """The standby takes over. If the next one has not started yet, a controller starts cold."""
+        standby, self._standby, self.world.standby = self._standby, None, None
+        self.world.counts["warm takeover" if standby else "cold takeover"] += 1
+        self.leader = standby or Controller(self.world, self.checker, self.ledger)
+        self.leader.lead()
+        self.world.after(self.world.settings.slot_s * self.world.rng.random() ** 2, self._start_standby)
+
+    def _start_standby(self) -> None:
+        self.world.standby = self._standby = self._standby or Controller(self.world, self.checker, self.ledger)

@@ -1,4 +1,4 @@
-"""Imitates the ledger, and a controller's shell (duecast.controller.leadership) around the real Core."""
+"""Imitates the ledger, and a controller's shell around the real Core: first as a standby, then as the leader."""
 
 import math
 import pickle
@@ -14,8 +14,9 @@ from duecast.controller.replication.commits import GATHER_S
 from duecast.controller.state_machine import Core, Output
 from duecast.controller.state_machine.tasks import STILL_WAITING, WAIT, OutOfTime, Search, Task, results
 from duecast.model.errors import Unavailable
-from duecast.model.orders import Inventory, Orders
+from duecast.model.orders import INVITATION, Inventory, Orders
 from duecast.planner.replica import Feed, Replica, difference
+from tests.controller.state_machine.replicated import differences, replicated_state
 from tests.seeded.checker import Checker
 from tests.seeded.world import CONTROL, Action, End, Process, World
 
@@ -40,6 +41,9 @@ class Ledger:
     def __init__(self) -> None:
         self.term = 0
         self.saved: dict[str, bytes] = {}
+        self.log: list[dict[str, bytes | None]] = []
+        self.leaders_state: dict[str, object] = {}
+        """That of the leader when it made the last commit."""
 
     def commit(self, term: int, changes: dict[str, bytes | None]) -> bool:
         if term != self.term:
@@ -49,17 +53,17 @@ class Ledger:
                 self.saved.pop(key, None)
             else:
                 self.saved[key] = value
+        self.log.append(changes)
         return True
 
 
-class Leader(Process):
-    """One term. It may go on running for a while after the next has begun."""
+class Controller(Process):
+    """One state machine's life: it follows, and then leads for one term. It may run on after the next has begun."""
 
     def __init__(self, world: World, checker: Checker, ledger: Ledger) -> None:
         super().__init__(world, CONTROL)
-        ledger.term += 1
-        self._checker, self._ledger, self.term = checker, ledger, ledger.term
-        self.core = Core(world.topology, world.settings, self.term, dict(ledger.saved), world.date_s)
+        self._checker, self._ledger, self.term = checker, ledger, 0
+        self.core, self._position = Core(world.topology, world.settings, None, dict(ledger.saved)), len(ledger.log)
         self.trap: tuple[Point, Action] | None = None
         """A fault that strikes when the leader next comes to that point."""
         self.tamper: Callable[[Action], object] = lambda deliver: deliver()
@@ -74,8 +78,26 @@ class Leader(Process):
         self._committing = self._touched = False
         self._compares = world.rng.random() < 0.3
         self._step_s = world.rng.choice((0.0002, 0.002, 0.01))
+        self._reported: set[str] = set()
+        self.every(world.rng.choice((0.1, 0.1, 1.0, 10.0)), self._follow)  # far behind the inventories, at times
+
+    def _follow(self) -> None:
+        if self.term or not (batches := self._ledger.log[self._position :]):
+            return
+        self._position += len(batches)
+        self.core.apply({key: value for batch in batches for key, value in batch.items()})
+        self._checker.followed(differences(replicated_state(self.core), self._ledger.leaders_state))
+
+    def lead(self) -> None:
+        world = self.world
+        self._follow()
+        self.term = self._ledger.term = self._ledger.term + 1
+        self.core.lead(self.term, world.date_s)
+        world.processes[CONTROL] = self
         world.tell("leader", f"of term {self.term}")
-        checker.took_over(self.core)
+        self._checker.took_over(self.core)
+        for end in self.lines.values():
+            end.send(INVITATION)
         self.every(timing.tick_s(world.settings), self._tick)
         self.every(world.settings.heartbeat_s, self._beat)
 
@@ -98,7 +120,13 @@ class Leader(Process):
             if not self.core.report(inventory, self.world.date_s):
                 self.world.counts["inventory out of turn"] += 1
                 end.close()
-            if inventory.full or inventory.holdings or inventory.measured_bps:
+                return
+            if inventory.standby:
+                return
+            if first := inventory.site not in self._reported:
+                self._reported.add(inventory.site)
+                self._checker.first_report(inventory, self.core)
+            if first or inventory.full or inventory.holdings or inventory.measured_bps:
                 self._look_for_work()
 
     def _tick(self) -> None:
@@ -168,16 +196,18 @@ class Leader(Process):
         if not output.changes:
             self._release(output, replies, saved=self.term == self._ledger.term)
             return
+        state = replicated_state(self.core)
         # The write is on its way, and lands or is fenced off whatever becomes of its sender.
-        self.world.after(self.world.rng.uniform(0.001, 0.02), partial(self._write, output, replies))
+        self.world.after(self.world.rng.uniform(0.001, 0.02), partial(self._write, output, replies, state))
         self._reach("before a commit")
 
-    def _write(self, output: Output, replies: list[Action]) -> None:
+    def _write(self, output: Output, replies: list[Action], state: dict[str, object]) -> None:
         if not self.alive and self.world.rng.random() < 0.5:
             self.world.tell("commit lost")
             return
         saved = self._ledger.commit(self.term, output.changes)
         if saved:
+            self._ledger.leaders_state = state
             self._reach("after a commit")
         if saved and not self.running:
             self.world.tell("commit unacknowledged")

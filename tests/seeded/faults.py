@@ -5,7 +5,7 @@ from functools import partial
 from typing import get_args
 
 from tests.seeded.cluster import Cluster
-from tests.seeded.controller import Leader, Point
+from tests.seeded.controller import Controller, Point
 from tests.seeded.mover import Disk
 from tests.seeded.outages import Outage
 from tests.seeded.users import Users
@@ -65,7 +65,7 @@ class Faults:
 
     # Controllers and the ledger.
 
-    def _ambush(self, strike: Callable[[Leader], None]) -> None:
+    def _ambush(self, strike: Callable[[Controller], None]) -> None:
         """Now, or at one of the moments that matter."""
         leader = self._cluster.leader
         if point := self._rng.choice((None, *get_args(Point))):
@@ -78,7 +78,7 @@ class Faults:
         strike()
 
     def _failover(self) -> None:
-        def strike(leader: Leader) -> None:
+        def strike(leader: Controller) -> None:
             if leader is self._cluster.leader and (end := self._begin("leader killed", CONTROL)):
                 leader.kill()
                 self._world.after(self._rng.uniform(0, 0.6), partial(self._succeed, end))
@@ -86,7 +86,7 @@ class Faults:
         self._ambush(strike)
 
     def _freeze_leader(self) -> None:
-        def strike(leader: Leader) -> None:
+        def strike(leader: Controller) -> None:
             if leader is self._cluster.leader and (end := self._begin("leader frozen", CONTROL)):
                 leader.freeze()
                 frozen_s = self._rng.uniform(0, 3 * LEASE_S)

@@ -1,5 +1,6 @@
 """Imitates a mover's shell (duecast.mover.mover and what it starts) around the real MoverCore."""
 
+from contextlib import ExitStack
 from dataclasses import dataclass, field
 from functools import partial
 
@@ -7,10 +8,10 @@ from msgspec.structs import replace
 
 from duecast.model.chunks import Chunks
 from duecast.model.dataset import Dataset
-from duecast.model.orders import Orders
+from duecast.model.orders import INVITATION, Inventory, Orders
 from duecast.mover.control import REPORT_GAP_S
 from duecast.mover.core.instructions import Free, HangUp, Land, LastCall, Send
-from duecast.mover.core.state import MoverCore
+from duecast.mover.core.state import MoverCore, ReportStream
 from duecast.mover.core.stock import Claim, Stored
 from duecast.mover.protocol import MANIFEST, Have, Pong, Refusal
 from tests.seeded.checker import Checker
@@ -53,6 +54,8 @@ class Mover(Process):
         self._inlets: dict[str, End] = {}
         self._senders: dict[str, Sender] = {}
         self.control: End | None = None
+        self._standby: End | None = None
+        self._to_leader, self._stream, self._streams = ReportStream(), ReportStream(), ExitStack()
         self._connected_s = self._heard_s = self._reported_s = self._written_s = 0.0
         self._report_due = False
         checker.booted(name, disk.stored, disk.orders)
@@ -81,12 +84,31 @@ class Mover(Process):
                 self._act()
         if self.control and self.world.now_s - self._heard_s > min(self.world.settings.silence_s, 2.0):
             self.control.close()
+        self._report_to_standby()
         if self.control and self.control.open:
             self._report()
         elif end := self.world.dial(self, CONTROL):
-            self.control, end.on_message = end, self.hear
-            self._connected_s = self._heard_s = self.world.now_s
-            self._report(full=True)
+            self._obey(end, ReportStream())
+
+    def _report_to_standby(self) -> None:
+        if not (self._standby and self._standby.open):
+            self._streams.close()
+            self._stream = self._streams.enter_context(self.core.standby_stream())
+            self._standby = self.world.dial(self, CONTROL, standby=True)
+        if (end := self._standby) and self._stream.has_news:
+            end.on_message = lambda message: self._obey(end, self._stream) if message == INVITATION else None
+            end.send(self._inventory(self._stream, standby=True))
+
+    def _obey(self, end: End, stream: ReportStream) -> None:
+        """It listens to one leader at a time."""
+        if self.control:
+            self.control.close()
+        if end is self._standby:
+            self._standby = None
+        self.control, self._to_leader, end.on_message = end, stream, self.hear
+        self._connected_s = self._heard_s = self.world.now_s
+        self.core.report_to_leader(stream)
+        self._report()
 
     def _act(self) -> None:
         for instruction in self.core.drain(self.clock_s):
@@ -121,11 +143,17 @@ class Mover(Process):
             self.after(self.disk.write_s, partial(setattr, self.disk, "orders", message))
             self._act()
 
-    def _report(self, *, full: bool = False) -> None:
+    def _report(self) -> None:
         self._report_due, self._reported_s = False, self.world.now_s
         if self.control and self.control.open:
-            free_bytes, date_s = self.disk.free_bytes, self.world.date_s
-            self.control.send(self.core.inventory(full=full, free_bytes=free_bytes, date_s=date_s, now_s=self.clock_s))
+            self.control.send(inventory := self._inventory(self._to_leader, standby=False))
+            self.checker.reported(inventory, {id_: stock.held for id_, stock in self.core.stocks.items() if stock.held})
+
+    def _inventory(self, stream: ReportStream, *, standby: bool) -> Inventory:
+        return self.core.inventory(
+            full=not stream.number, free_bytes=self.disk.free_bytes, date_s=self.world.date_s, now_s=self.clock_s,
+            standby=stream if standby else None,
+        )  # fmt: skip
 
     # Neighbours.
 

@@ -16,6 +16,7 @@ MUST_HAPPEN = (
     *("chunk resumed", "last call", "capacity_measured", "declared loss", "hidden loss", "partition"),
     *("struck in a replan", "struck between orders", "commit lost", "commit unacknowledged", "deposed"),
     *("mover killed", "mover frozen", "old disk", "empty disk", "disk full", "damage found"),
+    *("warm takeover", "cold takeover"),
     *("message lost", "message late", "message repeated"),
 )
 

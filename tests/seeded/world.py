@@ -31,6 +31,8 @@ class World:
         """How often each kind of thing happened, to show that a set of trials reached what it is meant to."""
         self.processes: dict[str, Process] = {}
         """What answers on each machine."""
+        self.standby: Process | None = None
+        """The controller that follows the leader, if any does."""
         self.blocked: Counter[Path] = Counter()
         self.delay_s: dict[Path, float] = {}
         for a, b in itertools.combinations([CONTROL, *self.neighbours], 2):
@@ -56,8 +58,8 @@ class World:
         self.counts[kind] += 1
         self.story.append(f"{self.now_s:8.3f}  {kind} {detail}")
 
-    def dial(self, caller: "Process", machine: str) -> "End | None":
-        callee = self.processes.get(machine)
+    def dial(self, caller: "Process", machine: str, *, standby: bool = False) -> "End | None":
+        callee = self.standby if standby else self.processes.get(machine)
         if not callee or not callee.running or self.blocked[caller.name, machine] or self.blocked[machine, caller.name]:
             return None
         near, far = End(caller, machine), End(callee, caller.name)
@@ -73,7 +75,8 @@ class Process:
         self.world, self.name = world, name
         self.alive = self.running = True
         self._backlog: deque[Action] = deque()
-        world.processes[name] = self
+        if name != CONTROL:  # of the controllers, only the one that leads answers there
+            world.processes[name] = self
 
     def accept(self, end: "End") -> None:
         raise NotImplementedError

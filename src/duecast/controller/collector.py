@@ -1,24 +1,34 @@
-"""Keeps the pauses of Python's cycle collector short. A pause stops every answer, and the lease's renewal too."""
+"""Bounds the pauses of Python's cycle collector. A pause stops every answer, and the lease's renewal too.
+
+A full collection looks at every object, and takes a second with 20,000 requests active. So full collections are made
+often, and whenever one has taken long its survivors are frozen: no later collection looks at them. Frozen objects are
+still freed when nothing refers to them. Only those that die in a cycle stay, until the `sweep` after a term.
+"""
 
 import gc
 import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 
-THRESHOLDS = (20_000, 10, 50)
+THRESHOLDS = (20_000, 2, 1)
+"""A full collection comes once about 120,000 objects have been added."""
+FREEZE_AFTER_S = 0.02
+_FULL = 2
 
 
 @contextmanager
-def tamed(paused: Callable[[float], None]) -> Iterator[None]:
-    """Collects more rarely than by default, and tells how long each collection took."""
+def bounded(paused: Callable[[float], None]) -> Iterator[None]:
+    """`paused` is told how long each collection took."""
     began_s = 0.0
 
-    def note(phase: str, _info: dict[str, int]) -> None:
+    def note(phase: str, info: dict[str, int]) -> None:
         nonlocal began_s
         if phase == "start":
             began_s = time.monotonic()
-        else:
-            paused(time.monotonic() - began_s)
+            return
+        paused(took_s := time.monotonic() - began_s)
+        if info["generation"] == _FULL and took_s > FREEZE_AFTER_S:
+            gc.freeze()
 
     before = gc.get_threshold()
     gc.set_threshold(*THRESHOLDS)
@@ -31,19 +41,8 @@ def tamed(paused: Callable[[float], None]) -> Iterator[None]:
         gc.unfreeze()
 
 
-@contextmanager
-def set_aside() -> Iterator[None]:
-    """For reading the promises from the ledger: no collection looks at them, now or later in the term."""
-    gc.disable()
-    try:
-        yield
-        gc.freeze()
-    finally:
-        gc.enable()
-
-
 def sweep() -> None:
-    """Between terms, when nobody waits on us: frees the cycles among what was set aside."""
+    """Frees the cycles among the frozen objects. It is for when this controller has no state machine."""
     gc.unfreeze()
     gc.collect()
     gc.freeze()

@@ -7,24 +7,26 @@ import time
 from collections import deque
 
 from duecast.config import Cluster
-from duecast.controller import collector, timing
+from duecast.controller import collector
 from duecast.controller.clock import ClockAhead, ClusterClock
 from duecast.controller.credentials import Credentials
 from duecast.controller.errors import Failed
 from duecast.controller.leadership import Leadership
-from duecast.controller.movers.lobby import Lobby
+from duecast.controller.movers.sessions import Sessions
 from duecast.controller.peers import Peers
 from duecast.controller.planning.pool import Pool, default_size
+from duecast.controller.standby import Standby, build
 from duecast.controller.standing import CutOff, Standing
 from duecast.controller.telemetry.metrics import Metrics
-from duecast.ledger import Deposed, Ledger
+from duecast.ledger import Deposed, Ledger, Outdated
+from duecast.ledger.layout import Unreadable
 from duecast.model.errors import Invalid
 
 log = logging.getLogger(__name__)
 
 REST_S = 0.5
 """Between terms. It lets another controller win, in case the trouble is with this one."""
-MOST_FAILURES, FAILURES_S = 10, 120.0
+MAX_FAILURES, FAILURES_S = 10, 120.0
 
 
 class Controller:
@@ -34,8 +36,9 @@ class Controller:
         self.metrics = Metrics()
         self.pool = Pool(cluster.controllers[name].workers or default_size(), self.clock.now_s)
         self.standing = Standing(cluster, name, peers, self.clock)
-        self.lobby = Lobby(timing.hang_up_s(cluster.settings), lambda: bool(self.leadership), self.standing.turned_away)
+        self.sessions = Sessions(cluster, self.clock, self.metrics, self.standing.turned_away)
         self.warm = False
+        """It has a live state machine, and so could take over."""
         self._ledger = ledger
         self._leadership: Leadership | None = None
 
@@ -58,26 +61,41 @@ class Controller:
 
     async def campaign(self) -> None:
         """Ends only with an error that another term would meet again."""
-        failed_s: deque[float] = deque([-math.inf] * MOST_FAILURES, MOST_FAILURES)
+        failed_s: deque[float] = deque([-math.inf] * MAX_FAILURES, MAX_FAILURES)
         while time.monotonic() - failed_s[0] > FAILURES_S:
-            term = await self._ledger.campaign()
-            self.metrics.terms.inc()
             try:
-                self._leadership = Leadership(
-                    self.cluster, self.name, term, self.clock, self.peers, self.pool, self.metrics
-                )
-                await self._leadership.run(self.standing, self.lobby)
-            except* (Deposed, ClockAhead, CutOff) as causes:
-                log.warning("term %d is over: %s", term.number, causes.exceptions[0])
-            except* Invalid as causes:  # the cluster file is at odds with the ledger
+                await self._follow_and_lead()
+            except* Outdated as causes:
+                log.info("starting again from the ledger: %s", causes.exceptions[0])
+            except* (Invalid, Unreadable) as causes:  # the ledger is damaged, or the cluster file is at odds with it
                 raise causes.exceptions[0] from None
             except* Exception:  # nothing unsaved was released, so it is safe to start again from the ledger
                 failed_s.append(time.monotonic())
                 self.metrics.failures.inc()
-                log.exception("term %d ended in a bug", term.number)
-            finally:
-                self._leadership = None
-                await term.resign()
+                log.exception("the state machine ended in a bug")
             await asyncio.sleep(REST_S)
             collector.sweep()
-        raise Failed(f"{MOST_FAILURES} terms have ended in a bug within {FAILURES_S:.0f} s; see the log")
+        raise Failed(f"the state machine has ended in a bug {MAX_FAILURES} times in {FAILURES_S:.0f} s; see the log")
+
+    async def _follow_and_lead(self) -> None:
+        """The life of one state machine. A leader's holds changes that were never saved, so it cannot follow again."""
+        term = None
+        try:
+            core = await build(self.cluster, await self._ledger.snapshot())
+            standby = Standby(core, len(self.cluster.sites), self.clock, self.pool)
+            self.sessions.follow(standby.report)
+            self.warm = True
+            term = await self._ledger.campaign(standby)
+            standby.check()
+            self.metrics.terms.inc()
+            self._leadership = Leadership(
+                self.cluster, self.name, term, self.clock, self.peers, self.sessions, self.pool, self.metrics
+            )
+            await self._leadership.run(core, self.standing)
+        except* (Deposed, ClockAhead, CutOff) as causes:
+            log.warning("term %d is over: %s", term.number if term else 0, causes.exceptions[0])
+        finally:
+            self._leadership, self.warm = None, False
+            self.sessions.reset()
+            if term:
+                await term.resign()

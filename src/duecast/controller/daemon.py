@@ -43,7 +43,7 @@ async def run_controller(cluster: Cluster, name: str) -> None:
         controller = Controller(cluster, name, ledger, credentials, peers)
         loop.add_signal_handler(signal.SIGHUP, controller.reload)
         stack.callback(loop.remove_signal_handler, signal.SIGHUP)
-        stack.enter_context(collector.tamed(controller.metrics.paused))
+        stack.enter_context(collector.bounded(controller.metrics.paused))
 
         logging.getLogger("aiohttp.server").addFilter(_not_the_callers_fault)
         runner = http.runner(
@@ -75,7 +75,6 @@ async def _stand(controller: Controller, runner: web.AppRunner) -> None:
             await asyncio.to_thread(warm_up)
             await controller.pool.started.wait()
             collector.sweep()
-            controller.warm = True
             await controller.campaign()
 
 

@@ -1,4 +1,4 @@
-"""One term as leader. All that it starts ends with it, and the next term begins again from the ledger."""
+"""One term as leader. All that it starts ends with it, and so does its state machine."""
 
 import asyncio
 import logging
@@ -6,16 +6,16 @@ import time
 from contextlib import suppress
 
 from duecast.config import Cluster
-from duecast.controller import collector, timing
+from duecast.controller import timing
 from duecast.controller.clock import TOLERANCE_S, ClusterClock
 from duecast.controller.jobs import Jobs
-from duecast.controller.movers.lobby import Lobby
-from duecast.controller.movers.sessions import Movers
+from duecast.controller.movers.sessions import Sessions
 from duecast.controller.peers import Peers
 from duecast.controller.planning.pool import Pool
 from duecast.controller.planning.scheduler import Scheduler
 from duecast.controller.replication.commits import Commits
 from duecast.controller.replication.receipts import Receipts
+from duecast.controller.standby import build
 from duecast.controller.standing import Standing
 from duecast.controller.state_machine import Core
 from duecast.controller.telemetry.metrics import Metrics
@@ -29,11 +29,12 @@ log = logging.getLogger(__name__)
 
 class Leadership:
     def __init__(
-        self, cluster: Cluster, name: str, term: Term, clock: ClusterClock, peers: Peers, pool: Pool, metrics: Metrics
-    ) -> None:
+        self, cluster: Cluster, name: str, term: Term, clock: ClusterClock, peers: Peers, movers: Sessions,
+        pool: Pool, metrics: Metrics,
+    ) -> None:  # fmt: skip
         self.cluster, self.name, self.term, self.clock, self.peers = cluster, name, term, clock, peers
         self._tasks, self._pool, self._metrics = asyncio.TaskGroup(), pool, metrics
-        self.movers = Movers(term, cluster, clock, metrics, self._report)
+        self.movers = movers
         self.commits = Commits(term, clock, metrics, self.movers.send)
         self.scheduler = Scheduler(clock, self.commits, pool, metrics)
         self.receipts = Receipts(term.saved, self.commits.save)
@@ -46,19 +47,19 @@ class Leadership:
 
     @property
     def begun(self) -> bool:
-        """The clock is set and the ledger is read."""
+        """The clock is set and the state machine leads."""
         return self._core is not None
 
-    async def run(self, standing: Standing, lobby: Lobby) -> None:
-        """Ends only by raising, with a group of the causes."""
+    async def run(self, core: Core, standing: Standing) -> None:
+        """Takes the standby's state machine. Ends only by raising, with a group of the causes."""
         self.clock.open_vote()
         async with self._tasks as tasks:
             try:
                 self.serving = True
                 tasks.create_task(self._watch_lease())
-                tasks.create_task(lobby.invite())
+                self.movers.lead(self.term, self._report)
                 tasks.create_task(self._metrics.tell_load(self.cluster.settings.slot_s))
-                core = await self._take_over()
+                core = await self._take_over(core)
                 for loop in self.scheduler.run(core), self.commits.run(core), self._tick(core):
                     tasks.create_task(loop)
                 tasks.create_task(standing.watch_reach(self.movers))
@@ -70,9 +71,9 @@ class Leadership:
                 self.serving, self._core = False, None
                 self._begun.set()
                 self.scheduler.close()
-                self.movers.close()
+                self.movers.reset()
 
-    async def _take_over(self) -> Core:
+    async def _take_over(self, core: Core) -> Core:
         began_s = time.monotonic()
         with suppress(TimeoutError):
             async with asyncio.timeout(timing.CLOCK_WAIT_S):
@@ -81,13 +82,12 @@ class Leadership:
         if abs(error_s := self.clock.own_error_s()) > TOLERANCE_S:
             log.warning("this machine's date is off by %+.0f s; using the cluster's clock instead", error_s)
         self._tasks.create_task(self.movers.beat())
-        # On a thread, so that the movers stay with us however many promises there are to read.
-        cluster, term = self.cluster, self.term
-        with collector.set_aside():
-            core = self._core = await asyncio.to_thread(
-                Core, cluster.topology, cluster.settings, term.number, term.saved, self.clock.now_s()
-            )
-        self._pool.follow(core.planner)
+        term = self.term
+        if core.is_ahead_of(self.clock.now_s()):  # the clock was set back, and a state machine's time never is
+            core = await build(self.cluster, term.saved, self.clock.now_s())
+            self._pool.follow(core.planner)
+        core.lead(term.number, self.clock.now_s())
+        self._core = core
         self._begun.set()
         self.scheduler.look_for_work()
         log.info("leading in term %d, after %.2f s to take over", term.number, time.monotonic() - began_s)

@@ -14,7 +14,7 @@ import msgspec
 
 from duecast.config import Cluster
 from duecast.controller.clock import ClusterClock
-from duecast.controller.movers.sessions import Movers
+from duecast.controller.movers.sessions import Sessions
 from duecast.controller.peers import Peers
 
 PATH = "/v1/standing"
@@ -24,7 +24,7 @@ KNOCK_S = 5.0
 """A mover with no leader knocks at every controller more often than this."""
 CONVINCED_AFTER = 4
 """Looks in a row. After an ordinary failover, movers find the new leader sooner."""
-LONELY_LOOKS, MOST_LONELY_LOOKS = 10, 10_000
+LONELY_LOOKS, MAX_LONELY_LOOKS = 10, 10_000
 """Looks in a row with no word from a standby or a user. Counted, not timed, so that a pause of our own is just one."""
 
 
@@ -66,7 +66,7 @@ class Standing:
                     self._clock.hear(clock_s)
             await asyncio.sleep(ASK_EVERY_S)
 
-    async def watch_reach(self, movers: Movers) -> None:
+    async def watch_reach(self, movers: Sessions) -> None:
         """While the leader, raises CutOff if more movers reach only a standby than reach us."""
         others = [name for name in self._cluster.controllers if name != self._name]
         looks = 0
@@ -87,7 +87,7 @@ class Standing:
         while self._unvisited_looks < self._lonely_looks:
             await asyncio.sleep(ASK_EVERY_S)
             self._unvisited_looks += 1
-        self._lonely_looks = min(4 * self._lonely_looks, MOST_LONELY_LOOKS)
+        self._lonely_looks = min(4 * self._lonely_looks, MAX_LONELY_LOOKS)
         raise CutOff("no user and no other controller has reached this one for a while")
 
     async def _ask(self, name: str) -> Report:

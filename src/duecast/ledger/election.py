@@ -1,7 +1,7 @@
 """Following the log, and taking the lead.
 
 The transaction that takes the leader key also appends an empty entry, on condition that the log ends where the
-candidate's mirror does. So whoever wins has read everything, and a warm standby needs no further read.
+candidate's mirror does. So whoever wins has read everything, and its follower has applied it.
 """
 
 import asyncio
@@ -9,12 +9,12 @@ import logging
 import time
 from contextlib import suppress
 from functools import partial
-from typing import Self
+from typing import Protocol, Self
 
 from duecast.config import Cluster
 from duecast.ledger import layout
 from duecast.ledger.etcd import Etcd, created_at, equals, get, put
-from duecast.ledger.layout import Entry, Keys, Position, Unreadable
+from duecast.ledger.layout import Changes, Entry, Keys, Position, Unreadable
 from duecast.ledger.lease import Lease
 from duecast.ledger.mirror import Mirror
 from duecast.ledger.term import Term
@@ -22,8 +22,25 @@ from duecast.ledger.writer import Writer, appending
 from duecast.model.errors import Unavailable
 
 _POLL_S = 0.1
+_HEAD_START_S = 0.5
+"""How long a candidate that is not warm leaves a vacancy to the others."""
 
 log = logging.getLogger(__name__)
+
+
+class Outdated(Exception):
+    """The log was trimmed or rewritten past the follower's position, so it must start again from a snapshot."""
+
+
+class Follower(Protocol):
+    """State that was built from `Ledger.snapshot`, and is kept up to date during a campaign."""
+
+    @property
+    def warm(self) -> bool:
+        """Whether it could answer at once if it won."""
+
+    def apply(self, changes: Changes) -> None:
+        """Takes what one or more whole entries have changed, or nothing. An exception ends the campaign."""
 
 
 class Ledger:
@@ -64,16 +81,38 @@ class Ledger:
         """For new connections. A lease is renewed with the certificates that its term began with."""
         self._etcd.tls = self._new_client().tls
 
-    async def campaign(self) -> Term:
+    async def snapshot(self) -> dict[str, bytes]:
+        """Everything committed so far, however long it takes to read. The next campaign's follower gets the rest."""
+        async with self._reading:
+            while await self._look() is None:
+                await asyncio.sleep(_POLL_S)
+            self._mirror.unapplied = {}
+            return dict(self._mirror.values)
+
+    async def campaign(self, follower: Follower | None = None) -> Term:
         """Returns when this controller leads, however long that takes. Ends its previous term first."""
         if self._term:
             await self._term.resign()
         async with self._reading:
-            while not (await self._look() and (term := await self._stand())):
+            led_s = time.monotonic()
+            while True:
+                if not (vacant := await self._look()):
+                    led_s = time.monotonic()
+                if follower:
+                    self._update(follower)
+                ready = not follower or follower.warm or time.monotonic() - led_s > _HEAD_START_S
+                if vacant and ready and (term := await self._stand()):
+                    break
                 await asyncio.sleep(_POLL_S)
-            self._term = term
+            self._term, self._mirror.unapplied = term, None
         log.info("leading", extra={"term": term.number, "keys": len(term.saved)})
         return term
+
+    def _update(self, follower: Follower) -> None:
+        changes, self._mirror.unapplied = self._mirror.unapplied, {}
+        if changes is None:
+            raise Outdated("the ledger's log no longer continues from what this controller has applied")
+        follower.apply(changes)
 
     @property
     def _leading(self) -> bool:
@@ -87,8 +126,8 @@ class Ledger:
                         await self._look()
                 await asyncio.sleep(_POLL_S)
 
-    async def _look(self) -> bool:
-        """Catches up. True if nobody leads."""
+    async def _look(self) -> bool | None:
+        """Catches up. True if nobody leads, and None if the ledger cannot be read."""
         keys = self._keys
         try:
             leader, head = await self._etcd.read(get(keys.leader), get(keys.head))
@@ -98,7 +137,7 @@ class Ledger:
             if self._reachable:
                 log.warning("cannot follow the ledger: %s", error)
             self._reachable, self._seen_leader = False, None
-            return False
+            return None
         self._reachable = True
         return not leader
 

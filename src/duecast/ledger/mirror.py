@@ -10,6 +10,8 @@ class Mirror:
         self._etcd, self._keys = etcd, keys
         self.position = Position()
         self.values: dict[str, bytes] = {}
+        self.unapplied: dict[str, bytes | None] | None = None
+        """The changes that a follower has yet to apply. None if there is no follower, or it must start again."""
 
     def advance(self, entry: Entry, changes: Changes) -> None:
         """Does nothing with an entry that is already in: a commit's answer may come after the log has shown it."""
@@ -20,6 +22,8 @@ class Mirror:
                 self.values.pop(key, None)
             else:
                 self.values[key] = value
+        if self.unapplied is not None:
+            self.unapplied.update(changes)
         self.position = entry.end
 
     async def catch_up(self, head: Position) -> None:
@@ -36,7 +40,7 @@ class Mirror:
                 raise Unreadable(f"the ledger's log has a gap at offset {self.position.offset}")
             loaded = snapshot
             if (changes := await self._changes("snapshots", snapshot)) is not None:
-                self.position, self.values = Position(), {}
+                self.position, self.values, self.unapplied = Position(), {}, None
                 self.advance(snapshot, changes)
                 if self.position.offset >= head.offset:
                     return

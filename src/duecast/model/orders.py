@@ -15,8 +15,8 @@ from duecast.model.resources import Space, Speeds
 ChunkNumber = Annotated[int, Meta(ge=0, le=MAX_CHUNKS)]
 Count = Annotated[int, Meta(ge=0, le=2**62)]
 
-KNOCK, INVITATION = "knock", "report"
-"""A mover knocks, and a standby echoes that. A leader answers with an invitation, and a new one sends it unasked."""
+KNOCK, FOLLOW, INVITATION = "knock", "follow", "report"
+"""A mover knocks, and a standby echoes that or asks for standby inventories. A leader invites the mover to obey it."""
 
 MAX_INVENTORY_BYTES = 1 << 20
 """The largest message that a controller takes from a mover. A site with more to report sends several."""
@@ -149,3 +149,5 @@ class Inventory(Struct, frozen=True):
     """What the mover is sure of: its latest measurements, less a margin. Repeated in every inventory."""
     failures: Annotated[tuple[SiteFailure, ...], Meta(max_length=8)] = ()
     """The latest of each kind within the last slot. Every inventory repeats them, so a new leader knows too."""
+    standby: bool = False
+    """It is for a controller that the mover does not obey, and has neither measurements nor troubles."""

@@ -1,7 +1,9 @@
-"""The connection to the leading controller: inventories go up, orders and the leader's clock come down.
+"""The connections to the controllers: inventories go up, and the leader's orders and clock come down.
 
-A mover keeps a connection open to every controller, each by a task of its own, and reports on the one that invited it
-last. One that does not answer at all is also called through the neighbours, and so is a leader that falls quiet: the
+A mover keeps a session with every controller, each by a task of its own, and obeys the one that invited it last. The
+others get standby inventories, so that whichever takes over needs only what has changed since.
+
+One that does not answer at all is also called through the neighbours, and so is a leader that falls quiet: the
 detour must work before the leader gives the site up. A direct connection replaces a tunnel, and either a quiet one.
 """
 
@@ -19,10 +21,10 @@ import msgspec
 from aiohttp import ClientError, ClientWebSocketResponse, WSMsgType
 
 from duecast.model.errors import Invalid
-from duecast.model.orders import INVITATION, KNOCK, Orders
+from duecast.model.orders import FOLLOW, INVITATION, KNOCK, Inventory, Orders
 from duecast.model.settings import MESSAGES_PER_S, Settings
 from duecast.mover import protocol
-from duecast.mover.core.state import MoverCore
+from duecast.mover.core.state import MoverCore, ReportStream
 from duecast.mover.dialer import MAX_ORDERS_BYTES, Dialer, cut, is_acknowledged
 from duecast.mover.inbox import Inbox
 from duecast.mover.tunnel import tunnel
@@ -73,13 +75,27 @@ class Control:
                 log.debug("%s did not accept: %s", controller, error)
             else:
                 try:
-                    await first_to_end(self._knock(socket, controller), self._hear_invitation(socket, controller))
-                    await self._converse(socket, controller, None)
+                    with self._core.standby_stream() as stream:
+                        await self._stand_by(socket, controller, stream)
+                        await self._converse(socket, controller, None, stream)
                 except (ClientError, OSError) as error:
                     log.debug("no longer waiting at %s: %s", controller, error)
                 finally:
                     await cut(socket)
             await self._rest_until_wanted()
+
+    async def _stand_by(self, socket: ClientWebSocketResponse, controller: str, stream: ReportStream) -> None:
+        """Returns when the controller invites this mover to obey it."""
+        asked = asyncio.Event()
+
+        async def report() -> None:
+            await asked.wait()
+            while True:
+                if stream.has_news and self.may_speak():
+                    await socket.send_bytes(protocol.encode(self._inventory(full=not stream.number, standby=stream)))
+                await asyncio.sleep(REPORT_GAP_S if stream.unlisted else self._beat_s)
+
+        await first_to_end(self._knock(socket, controller), self._hear_invitation(socket, controller, asked), report())
 
     async def _knock(self, socket: ClientWebSocketResponse, controller: str) -> None:
         """A standby learns from it who has no leader, and we whether the connection still works."""
@@ -92,11 +108,13 @@ class Control:
                 await asyncio.sleep(self._pause_s / 2)
             await self._rest_until_wanted()
 
-    async def _hear_invitation(self, socket: ClientWebSocketResponse, controller: str) -> None:
+    async def _hear_invitation(self, socket: ClientWebSocketResponse, controller: str, asked: asyncio.Event) -> None:
         while (frame := await socket.receive()).type is WSMsgType.TEXT:
             self._unanswered_s.pop(controller, None)
             if frame.data == INVITATION:
                 return
+            if frame.data == FOLLOW:
+                asked.set()
         raise ConnectionResetError
 
     async def _rest_until_wanted(self) -> None:
@@ -157,7 +175,7 @@ class Control:
                 socket = await self._dialer.controller(controller, address)
                 try:
                     if not self.leader or self._is_quiet(self.leader):
-                        await self._converse(socket, controller, neighbour)
+                        await self._converse(socket, controller, neighbour, ReportStream())
                 finally:
                     await cut(socket)
         except (ClientError, OSError) as error:
@@ -165,7 +183,9 @@ class Control:
         finally:
             self._detours[controller] -= 1
 
-    async def _converse(self, socket: ClientWebSocketResponse, controller: str, through: str | None) -> None:
+    async def _converse(
+        self, socket: ClientWebSocketResponse, controller: str, through: str | None, stream: ReportStream
+    ) -> None:
         self._heard_s = time.monotonic()
         self._replaced.set()
         replaced = self._replaced = asyncio.Event()
@@ -174,7 +194,7 @@ class Control:
             self._had_leader = True
             log.info("reporting to %s%s", controller, f" through {through}" if through else "")
             try:
-                await first_to_end(self._listen(socket), self._report(socket), self._watch(), replaced.wait())
+                await first_to_end(self._listen(socket), self._report(socket, stream), self._watch(), replaced.wait())
             except (ClientError, OSError, Invalid) as error:
                 log.warning("lost %s: %s", controller, str(error) or "it has gone silent")
             finally:
@@ -190,7 +210,7 @@ class Control:
                 self.news.set()
             elif frame.type != WSMsgType.TEXT:
                 return
-            elif frame.data not in (KNOCK, INVITATION):  # which may have crossed our first inventory
+            elif frame.data not in (KNOCK, FOLLOW, INVITATION):  # which may have crossed our first inventory
                 self._core.hear_clock(_read_clock(frame.data), time.monotonic())
 
     async def _watch(self) -> None:
@@ -204,16 +224,15 @@ class Control:
                 open_s = time.monotonic()
         raise TimeoutError
 
-    async def _report(self, socket: ClientWebSocketResponse) -> None:
+    async def _report(self, socket: ClientWebSocketResponse, stream: ReportStream) -> None:
         gap_s = min(REPORT_GAP_S, self._core.timing.tick_s)
-        for number in itertools.count():
+        self._core.report_to_leader(stream)
+        while True:
             while not self.may_speak():
                 await asyncio.sleep(gap_s)
             self.news.clear()
             sent_s, self._acknowledged = time.monotonic(), is_acknowledged(socket)
-            inventory = self._core.inventory(
-                full=not number, free_bytes=self._inbox.free_bytes, date_s=time.time(), now_s=sent_s
-            )
+            inventory = self._inventory(full=not stream.number)
             await socket.send_bytes(protocol.encode(inventory))
             await asyncio.sleep(gap_s)
             if inventory.more:
@@ -223,6 +242,10 @@ class Control:
                     while await self.news.wait() and not self._core.has_urgent_news:
                         self.news.clear()
                         waiting.reschedule(self._in_step(sent_s, gap_s, self._routine_gap_s))
+
+    def _inventory(self, *, full: bool, standby: ReportStream | None = None) -> Inventory:
+        free_bytes, now_s = self._inbox.free_bytes, time.monotonic()
+        return self._core.inventory(full=full, free_bytes=free_bytes, date_s=time.time(), now_s=now_s, standby=standby)
 
     def _in_step(self, sent_s: float, gap_s: float, period_s: float) -> float:
         """Movers report together, which costs the leader less than being woken by each, and just before a replan."""

@@ -124,6 +124,7 @@ class Replica:
         elif planner := self._planner:  # an update from before the snapshot says nothing that the snapshot does not
             planner.advance(update.now_s)
             _apply(planner, update)
+            planner.disks.settle()  # now, or the next search would pay for every update since the last
 
 
 def _apply(planner: Planner, update: _Update) -> None:

@@ -11,6 +11,8 @@ from dataclasses import dataclass, field
 from functools import partial
 from itertools import count
 
+from msgspec.structs import replace
+
 from duecast.controller.state_machine import Core, warm_up
 from duecast.model.api import Caller, CapacityChange, Submission
 from duecast.model.dataset import Dataset, described
@@ -24,6 +26,8 @@ from duecast.simulator.movers import Mover, Network
 
 TAKEOVER_S = 4.0
 """With no leader, after a controller crash. Requests that arrive then wait."""
+FOLLOW_S = 3600.0
+"""How long before a controller crash a standby starts. Following all the time would only cost CPU."""
 OVERTIME_SLOTS = 288
 """How long late copies are followed after the last deadline."""
 CALLER = Caller("simulator")
@@ -54,6 +58,7 @@ class Simulation:
         self._now_s = self._carried_s = self._last_change_s = self._leader_from_s = 0.0
         self._sent_bytes: Counter[tuple[str, str]] = Counter()
         self.timings = Timings()
+        self.standby: Core | None = None
         for fault in scenario.faults:
             self.schedule(fault)
         for request in scenario.requests:
@@ -63,6 +68,8 @@ class Simulation:
 
     def schedule(self, fault: Fault) -> None:
         self._at(fault.at_s, partial(self._fail, fault))
+        if fault.kind == "controller_crash":
+            self._at(max(self._now_s, fault.at_s - FOLLOW_S), self._start_standby)
 
     def _at(self, time_s: float, action: Callable[[], None]) -> None:
         heapq.heappush(self._agenda, (time_s, next(self._order), action))
@@ -103,10 +110,19 @@ class Simulation:
 
     # The shell.
 
+    def _start_standby(self) -> None:
+        if self.standby is None and self._now_s >= self._leader_from_s:
+            self.standby = Core(self._topology, self._settings, None, self._saved)
+            for mover in self._network.movers.values():
+                self._report(mover, full=True)
+
     def _take_over(self) -> None:
-        self.core = Core(self._topology, self._settings, next(self._terms), self._saved, self._now_s)
+        """The standby does, if there is one. Otherwise a controller starts cold, and needs full inventories."""
+        standby, self.standby = self.standby, None
+        self.core = standby or Core(self._topology, self._settings, None, self._saved)
+        self.core.lead(next(self._terms), self._now_s)
         for mover in self._network.movers.values():
-            self._report(mover, full=True)
+            self._report(mover, full=standby is None)
         self._watch()
 
     def _watch(self) -> None:
@@ -117,7 +133,10 @@ class Simulation:
 
     def _report(self, mover: Mover, *, full: bool = False) -> None:
         if mover.up and self._now_s >= self._leader_from_s:
-            accepted = self.core.report(mover.inventory(self._now_s, full=full), self._now_s)
+            inventory = mover.inventory(self._now_s, full=full)
+            accepted = self.core.report(inventory, self._now_s)
+            if self.standby:
+                accepted &= self.standby.report(replace(inventory, standby=True), self._now_s)
             assert accepted, "no inventory is lost here"
 
     def _tick(self) -> None:
@@ -148,6 +167,8 @@ class Simulation:
                 self._saved.pop(key, None)
             else:
                 self._saved[key] = value
+        if self.standby and changes:
+            self.standby.apply(changes)
         for site, each in orders.items():
             if self._network.movers[site].up:
                 self._network.movers[site].orders = each
@@ -184,6 +205,7 @@ class Simulation:
         source = self._network.movers[request.source]
         self._network.datasets[id_], source.held[id_] = dataset, dataset.whole
         source.landed.add(id_)
+        source.unreported[id_] = None
         self._network.published_s[id_] = now_s
 
     def _tidy(self, request: str) -> None:

@@ -129,8 +129,7 @@ class _Api:
             return web.Response(status=400)
         if transport := request.transport:
             try:
-                if (first := await controller.lobby.wait(site, socket)) is not None and controller.leadership:
-                    await controller.leadership.movers.serve(site, socket, transport, first, patched=patched)
+                await controller.sessions.serve(site, socket, transport, patched=patched)
             finally:
                 tls.abort(transport)  # a closing handshake could wait for ever on a frozen mover
         return socket
@@ -152,7 +151,7 @@ class _Api:
     async def readiness(self, request: web.Request) -> web.Response:
         """Ready means that it can get a call answered, and could take over. A rolling restart waits for both."""
         if not self._controller.warm:
-            raise Unavailable("this controller is still compiling its planner")
+            raise Unavailable("this controller is still compiling its planner, or reading the ledger")
         if self._controller.leader is None:
             raise Unavailable("no controller leads")
         return await self.health(request)

@@ -19,6 +19,7 @@ import sys
 import time
 from typing import BinaryIO, NamedTuple
 
+from duecast.controller import collector
 from duecast.controller.state_machine import warm_up
 from duecast.controller.state_machine.tasks import Search, results
 from duecast.net.logs import log_to_stderr
@@ -114,7 +115,6 @@ def serve_forks(control: socket.socket) -> None:
     warm_up()
     gc.collect()
     gc.freeze()  # or a worker's first collection would copy every page
-    gc.set_threshold(20_000, 10, 50)
     while descriptors := socket.recv_fds(control, 1, 1)[1]:
         with socket.socket(fileno=descriptors[0]) as connection:
             if not os.fork():
@@ -125,7 +125,8 @@ def serve_forks(control: socket.socket) -> None:
 def _work(connection: socket.socket) -> None:
     try:
         os.nice(NICENESS)
-        _Worker(connection).serve()
+        with collector.bounded(lambda _: None):
+            _Worker(connection).serve()
     except (ConnectionError, EOFError, pickle.UnpicklingError):
         pass  # the controller has gone, perhaps in the middle of a message
     except Exception:

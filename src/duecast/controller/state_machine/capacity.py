@@ -6,7 +6,7 @@ from collections.abc import Iterator, Mapping
 from msgspec import Struct
 from msgspec.structs import replace
 
-from duecast.controller.state_machine.records import Outbox, saved_in
+from duecast.controller.state_machine.records import Changes, Outbox, deleted_in, saved_in
 from duecast.model.causes import ClusterFileChanged, LinkFailed, Loss
 from duecast.model.orders import Rates, rate_at
 from duecast.model.units import format_rate
@@ -104,22 +104,26 @@ def put_in_force(planner: Planner, link: int, record: LinkRecord, now_s: float) 
 
 
 class Capacity:
-    def __init__(self, planner: Planner, outbox: Outbox, saved: Mapping[str, bytes], now_s: float) -> None:
+    def __init__(self, planner: Planner, outbox: Outbox) -> None:
         self._planner, self._backbone, self._outbox = planner, planner.backbone, outbox
-        numbers = {" ".join(ends): link for ends, link in self._backbone.link.items()}
-        self._records = {
-            numbers[name]: record for name, record in saved_in(saved, "link", LinkRecord) if name in numbers
-        }
+        self._records: dict[int, LinkRecord] = {}
         self.rates: list[Rates] = list(planner.timetable.rates)
         """As movers are told them."""
         self._closed: set[int] = set()
         self._back_s: dict[int, float] = {}
         self._lowered: dict[object, Loss] = {}
         """What this leader's cluster file has lowered: by a link's ends, by a site's name, and for all under None."""
-        self._configured = dict(saved_in(saved, "configured", ConfiguredRecord)).get("capacity")
+        self._configured: ConfiguredRecord | None = None
         self._is_file_new = True
-        self.compare_cluster_file(now_s)
-        self.refresh(now_s)
+
+    def apply(self, changes: Changes, now_s: float) -> None:
+        self._configured = dict(saved_in(changes, "configured", ConfiguredRecord)).get("capacity", self._configured)
+        records = dict.fromkeys(deleted_in(changes, "link"), UNTOUCHED) | dict(saved_in(changes, "link", LinkRecord))
+        for name, record in records.items():
+            sender, _, receiver = name.partition(" ")
+            if (link := self._backbone.link.get((sender, receiver))) is not None:
+                self._records[link] = record
+                self.try_out(link, record, now_s)
 
     @property
     def touched(self) -> list[int]:

@@ -7,10 +7,17 @@ another tenant publishes can change what it means. A whole id means the same to 
 
 import heapq
 import re
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable
 
 from duecast.controller.state_machine.order_book import OrderBook
-from duecast.controller.state_machine.records import DatasetRecord, Outbox, PublicationRecord, saved_in
+from duecast.controller.state_machine.records import (
+    Changes,
+    DatasetRecord,
+    Outbox,
+    PublicationRecord,
+    deleted_in,
+    saved_in,
+)
 from duecast.controller.state_machine.sites import Sites
 from duecast.model.api import Caller, DatasetView
 from duecast.model.dataset import Dataset
@@ -24,12 +31,10 @@ _EVERYONE = None
 
 
 class Catalogue:
-    def __init__(
-        self, planner: Planner, sites: Sites, orders: OrderBook, outbox: Outbox, saved: Mapping[str, bytes]
-    ) -> None:
+    def __init__(self, planner: Planner, sites: Sites, orders: OrderBook, outbox: Outbox) -> None:
         self._planner, self._sites, self._orders, self._outbox = planner, sites, orders, outbox
         self._number = planner.backbone.site
-        self.by_id = dict(saved_in(saved, "dataset", DatasetRecord))
+        self.by_id: dict[str, DatasetRecord] = {}
         self._names: dict[str | None, dict[str, set[str]]] = {}
         """For each tenant and each of its names, the ids."""
         self._ids: dict[str | None, set[str]] = {}
@@ -38,16 +43,44 @@ class Catalogue:
         """Removed datasets that no site is known to hold, but that a silent site might."""
         self._silent: set[int] | None = None
         """The sites that were silent when those were last looked at."""
-        for id_, record in self.by_id.items():
-            self._index(record)
+
+    def apply(self, changes: Changes) -> None:
+        for id_ in deleted_in(changes, "dataset"):
+            self._remove(id_)
+        for id_, record in saved_in(changes, "dataset", DatasetRecord):
             record.removals = [site for site in record.removals if site in self._number]
             record.removed |= bool(record.removals)
+            self._unindex(id_)
+            self.by_id[id_] = record
+            self._index(record)
             for site in record.removals:
-                sites[self._number[site]].removals.add(id_)
+                self._sites.note_removal(self._number[site], id_)
             if record.removed:
                 self._orphans.add(id_)
-            if self._number.get(record.source) in planner.down and record.source not in record.removals:
-                sites.assume(self._number[record.source], id_, record.dataset.whole)
+
+    def lead(self) -> None:
+        """A source that is down cannot say what it holds, so it is taken to hold what was published there."""
+        down = {self._planner.backbone.names[site]: site for site in self._planner.down}
+        for id_, record in self.by_id.items() if down else ():
+            if record.source in down and record.source not in record.removals:
+                self._sites.deduce(down[record.source], id_, record.dataset.whole)
+
+    def _unindex(self, id_: str) -> None:
+        if (record := self.by_id.get(id_)) is None:
+            return
+        for site in record.removals:
+            self._sites[self._number[site]].removals.discard(id_)
+        for tenant in _tenants(record):
+            self._ids[tenant].remove(id_)
+            self._names[tenant][record.dataset.name].remove(id_)
+            if not self._names[tenant][record.dataset.name]:
+                del self._names[tenant][record.dataset.name]
+
+    def _remove(self, id_: str) -> None:
+        self._unindex(id_)
+        self._orphans.discard(id_)
+        self.by_id.pop(id_, None)
+        self._sites.forget(id_)
 
     def _index(self, record: DatasetRecord) -> None:
         for tenant in _tenants(record):
@@ -143,22 +176,18 @@ class Catalogue:
         if dataset.id in self._sites.pinned:
             raise Conflict(f"an active request relies on {dataset.folder}; wait for it, or cancel it")
         # Removing a dataset that has been lost everywhere is how its record is dropped.
-        if state.has_listed_all and not state.holds_any(dataset.id):
-            if self._planner.holdings[dataset.id]:
-                raise NotFound(f"site: {name} has no replica of {dataset.folder}")
-            # Its mover would have nothing to report, so an order to remove it would stand for ever.
-            record.removed = True
-            self._outbox.save("dataset", dataset.id, record)
-            self._outbox.tell(now_s, "replica_removed", dataset.folder, site=name, who=caller.name)
-            self.forget_if_gone(dataset.id)
-            return
-        record.removals.append(name)
+        absent = state.has_listed_all and not state.holds_any(dataset.id)
+        if absent and self._planner.holdings[dataset.id]:
+            raise NotFound(f"site: {name} has no replica of {dataset.folder}")
         record.removed = True
-        state.removals.add(dataset.id)
-        self._sites.assume(site, dataset.id, 0)
         self._outbox.save("dataset", dataset.id, record)
         self._outbox.tell(now_s, "replica_removed", dataset.folder, site=name, who=caller.name)
-        self._orders.renew(site)
+        if absent:  # the site has nothing to delete, and so would never report that it has
+            self.forget_if_gone(dataset.id)
+        else:
+            record.removals.append(name)
+            self._sites.note_removal(site, dataset.id)
+            self._orders.renew(site)
 
     def forget_if_gone(self, id_: str) -> None:
         """After a removal: drop a dataset that no site holds any more. While a silent site might, that is put off."""
@@ -171,12 +200,7 @@ class Catalogue:
             self._orphans.add(id_)
             self._silent = None
             return
-        del self.by_id[id_], self._planner.holdings[id_]
-        for tenant in _tenants(record):
-            self._ids[tenant].remove(id_)
-            self._names[tenant][record.dataset.name].remove(id_)
-            if not self._names[tenant][record.dataset.name]:
-                del self._names[tenant][record.dataset.name]
+        self._remove(id_)
         self._outbox.save("dataset", id_, None)
 
     def forget_orphans(self) -> None:

@@ -3,7 +3,7 @@
 import hashlib
 import sys
 from bisect import bisect_left
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator
 from itertools import accumulate, islice
 from typing import NamedTuple
 
@@ -15,7 +15,7 @@ from duecast.controller.state_machine.catalogue import Catalogue
 from duecast.controller.state_machine.declaring import Declaring, links_of
 from duecast.controller.state_machine.links import Links
 from duecast.controller.state_machine.order_book import OrderBook
-from duecast.controller.state_machine.records import Outbox, RequestRecord, check_format
+from duecast.controller.state_machine.records import FORMAT, Changes, ClusterRecord, Outbox, RequestRecord, read_format
 from duecast.controller.state_machine.replanning import Replanner
 from duecast.controller.state_machine.requests import Requests, age_rank
 from duecast.controller.state_machine.sites import Sites
@@ -35,6 +35,8 @@ from duecast.planner.state import Planner
 
 MAX_PAGE_DESTINATIONS = 5000
 """A page of requests ends early once it shows this many destinations, since each takes time to describe."""
+CLOCK_SLACK_S = 1.0
+"""How far two leaders' clocks may differ without one having been set back."""
 QUOTE = "quote"
 """Stands for the id of a dataset that is only a size."""
 
@@ -50,18 +52,20 @@ class Output(NamedTuple):
 
 class Core:
     def __init__(
-        self, topology: Topology, settings: Settings, term: int, saved: Mapping[str, bytes], now_s: float
+        self, topology: Topology, settings: Settings, term: int | None, saved: Changes, now_s: float | None = None
     ) -> None:
-        self._topology, self._outbox = topology, Outbox(saved, term)
-        check_format(saved, settings, self._outbox)
-        self.planner = planner = Planner(topology, settings, now_s)
+        """Applies all that is `saved`. With a `term` it then leads at once, and otherwise it follows."""
+        self._topology, self._outbox = topology, Outbox()
+        self._format: ClusterRecord | None = None
+        self._applied_s = 0.0
+        self.planner = planner = Planner(topology, settings, now_s or 0.0)
         self._number = planner.backbone.site
-        self._sites = Sites(planner, self._outbox, saved, now_s)
-        self._capacity = Capacity(planner, self._outbox, saved, now_s)
-        self._orders = OrderBook(planner, self._sites, self._capacity, term)
+        self._sites = Sites(planner, self._outbox)
+        self._capacity = Capacity(planner, self._outbox)
+        self._orders = OrderBook(planner, self._sites, self._capacity)
         self._links = Links(planner, self._sites, self._capacity, self._orders, self._outbox)
-        self._catalogue = Catalogue(planner, self._sites, self._orders, self._outbox, saved)
-        self._unacknowledged = Unacknowledged(planner, self._sites, self._orders, self._outbox, saved)
+        self._catalogue = Catalogue(planner, self._sites, self._orders, self._outbox)
+        self._unacknowledged = Unacknowledged(planner, self._sites, self._orders, self._outbox)
         self._requests = Requests(
             planner, self._sites, self._orders, self._outbox, self._unacknowledged, self._capacity
         )
@@ -71,9 +75,49 @@ class Core:
         self._deciding: set[tuple[str, str]] = set()
         """The tenants and keys of the submissions that are being answered."""
         self._inline_replan: Iterator[None] | None = None
-        self._requests.restore(saved, now_s)
+        self.apply(saved, now_s)
+        if term is not None:
+            self.lead(term, self._applied_s)
+
+    # Following the ledger, and taking the lead.
+
+    def apply(self, changes: Changes, now_s: float | None = None) -> None:
+        """Takes in whole commits of a leader. Its time is that of their newest event, and not this machine's date."""
+        self._format = read_format(changes) or self._format
+        self._outbox.apply(changes)
+        now_s = self._outbox.newest_s if now_s is None else now_s
+        self._pass_time(now_s)
+        self._sites.apply(changes)
+        self._capacity.apply(changes, now_s)
+        self._unacknowledged.apply(changes)
+        self._catalogue.apply(changes)
+        self._requests.apply(changes, self._format.round_s if self._format else 0.0)
+        self.planner.disks.settle()  # now, or the first answer of a term would pay for every request
+
+    def is_ahead_of(self, now_s: float) -> bool:
+        """Whether it has applied changes from a later time. It must then be built again, with the time given."""
+        return self._applied_s > now_s + CLOCK_SLACK_S
+
+    def lead(self, term: int, now_s: float) -> None:
+        """From now on it decides. It must have applied all that earlier leaders have saved."""
+        self._outbox.term = self._orders.term = term
+        if self._format is None:
+            self._outbox.save("cluster", "format", ClusterRecord(FORMAT, self.planner.settings.round_s))
+        self._pass_time(now_s)
+        self._sites.lead(now_s)
+        self._capacity.compare_cluster_file(now_s)
+        self._capacity.refresh(now_s)
+        self._catalogue.lead()
+        self._requests.lead(now_s)
         self._links.changed(self._capacity.touched, now_s)
-        self._outbox.tell(now_s, "leader", f"term {term} takes over {len(planner.promises)} active requests")
+        self._outbox.tell(now_s, "leader", f"term {term} takes over {len(self.planner.promises)} active requests")
+
+    def _pass_time(self, now_s: float) -> None:
+        """What the replan of each slot does for a leader."""
+        self._applied_s = max(self._applied_s, now_s)
+        self.planner.advance(now_s)
+        if self._orders.extend_reach():
+            self._sites.stale_datasets.intersection_update(self._sites.pinned)
 
     # Commands from users.
 
@@ -194,21 +238,26 @@ class Core:
     def report(self, inventory: Inventory, now_s: float) -> bool:
         """Returns False if the inventory is out of sequence. The mover must then send a full one."""
         site, planner = self._number.get(inventory.site), self.planner
-        if site is None or not self._sites.in_sequence(site, inventory):
+        if site is None or not self._sites.can_take(site, inventory, self._catalogue.by_id):
             return False
+        is_first = not self._sites[site].has_reported
         was_down, removals = self._sites.was_away(site), set(self._sites[site].removals)
         change = self._sites.take(site, inventory, self._catalogue.by_id, now_s)
+        for dataset in change.holdings:
+            if dataset in self._sites.pinned and site in planner.holdings[dataset]:
+                self._orders.pin(self._catalogue.by_id[dataset].dataset, [site])
+        if inventory.standby:
+            planner.disks.settle()
+            return True
         for dataset, (chunks, loss) in change.lost.items():
             self._losses.chunks_lost(self._requests.active[dataset], site, chunks, loss)
         self._requests.decide_inherited(now_s)
         for dataset, holding in change.holdings.items():
-            if dataset in self._sites.pinned and site in planner.holdings[dataset]:
-                self._orders.pin(self._catalogue.by_id[dataset].dataset, [site])
             if dataset in planner.landed[site]:
                 self._requests.landed(dataset, inventory.site, holding, now_s)
         for dataset in sorted(removals := removals - self._sites[site].removals):
             self._catalogue.forget_if_gone(dataset)
-        if inventory.full or removals:
+        if is_first or inventory.full or removals:
             self._orders.renew(site, at_once=True)
         elif inventory.troubles:
             self._orders.renew(site)  # they confirm them

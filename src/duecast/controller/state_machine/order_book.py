@@ -18,9 +18,9 @@ WAIT_FOR_EACH_DUTY_S = 0.005
 
 
 class OrderBook:
-    def __init__(self, planner: Planner, sites: Sites, capacity: Capacity, term: int) -> None:
+    def __init__(self, planner: Planner, sites: Sites, capacity: Capacity) -> None:
         self._planner, self._backbone, self._sites, self._capacity = planner, planner.backbone, sites, capacity
-        self.term, self._version = term, 0
+        self.term = self._version = 0
         self.fill, self._planned_s = Fill(), 0.0
         self.reach_round = planner.now_round + planner.settings.ahead_slots * planner.settings.rounds
         """Bookings before this round are ordered."""
@@ -56,6 +56,18 @@ class OrderBook:
     def _renew_after(self, site: int, gap_s: float) -> None:
         least_s = min(self._planner.settings.heartbeat_s, self._planner.settings.round_s / 10)
         self._due_s[site] = min(self._sent_s[site] + max(least_s, gap_s), self._due_s.get(site, float("inf")))
+
+    def extend_reach(self) -> bool:
+        """Once in a slot, lists the bookings that have come within reach. A leader's replan does so itself."""
+        settings = self._planner.settings
+        reach_round = self._planner.now_round + settings.ahead_slots * settings.rounds
+        if reach_round < self.reach_round + settings.rounds:
+            return False
+        self.reach_round = reach_round
+        for promise in self._planner.promises.values():
+            if promise.plan.first_round < reach_round:
+                self.list_bookings(promise)
+        return True
 
     def list_bookings(self, promise: Promise) -> None:
         """Order what its plan has within reach, and nothing else for it."""

@@ -16,7 +16,6 @@ from duecast.model.errors import Invalid
 from duecast.model.events import Event, Kind
 from duecast.model.fair_share import FairShare
 from duecast.model.protocol import RECOVERY_KEY
-from duecast.model.settings import Settings
 from duecast.model.units import format_size
 from duecast.planner.graph.backbone import Backbone
 from duecast.planner.kernel import Ints
@@ -51,6 +50,8 @@ Table = Literal[
     "reach",
     "configured",
 ]
+Changes = Mapping[str, bytes | None]
+"""What one or more commits have changed in the ledger. None stands for a deleted key."""
 _T = TypeVar("_T")
 _NUMBER = attrgetter("number")
 
@@ -207,27 +208,47 @@ def plan_from(record: PlanRecord, backbone: Backbone) -> Plan:
     return Plan(rows, served, _work_from(record, backbone))
 
 
-def saved_in(saved: Mapping[str, bytes], table: Table, kind: type[_T]) -> Iterator[tuple[str, _T]]:
+def saved_in(changes: Changes, table: Table, kind: type[_T]) -> Iterator[tuple[str, _T]]:
+    """The new and changed records of one table, each with its name."""
     decoder, prefix = msgspec.msgpack.Decoder(kind), f"{table}/"
-    for key in sorted(key for key in saved if key.startswith(prefix)):
-        yield key.removeprefix(prefix), decoder.decode(saved[key])
+    for key in sorted(key for key in changes if key.startswith(prefix)):
+        if (value := changes[key]) is not None:
+            yield key.removeprefix(prefix), decoder.decode(value)
+
+
+def deleted_in(changes: Changes, table: Table) -> list[str]:
+    """The names of one table's deleted records. Some may have come and gone within these changes."""
+    prefix = f"{table}/"
+    return sorted(
+        key.removeprefix(prefix) for key, value in changes.items() if value is None and key.startswith(prefix)
+    )
 
 
 class Outbox:
     """What has changed since the last drain, and the recent events."""
 
-    def __init__(self, saved: Mapping[str, bytes], term: int) -> None:
-        self._term = term
+    def __init__(self) -> None:
+        self.term = 0
         self._recent: list[Event] = []
         """In order of their numbers."""
         self._own, self._callers = FairShare[int](MAX_EVENTS), FairShare[int](MAX_CALLERS_EVENTS)
         self._changed: dict[str, Struct | None] = {}
         self._fresh: list[Event] = []
         self._held: dict[str, Event] = {}
-        for event in sorted((event for _, event in saved_in(saved, "event", Event)), key=_NUMBER):
+        self._lowest_number = 1
+
+    def apply(self, changes: Changes) -> None:
+        for number in map(int, deleted_in(changes, "event")):
+            self._discard(number)
+        for event in sorted((event for _, event in saved_in(changes, "event", Event)), key=_NUMBER):
             self._keep(event)
         # A recovered ledger may have lost events, and with them requests, whose numbers must not be used again.
-        self._lowest_number = int(saved.get(RECOVERY_KEY, b"1"))
+        self._lowest_number = int(changes.get(RECOVERY_KEY) or self._lowest_number)
+
+    @property
+    def newest_s(self) -> float:
+        """The time of the newest event."""
+        return self._recent[-1].at_s if self._recent else 0.0
 
     def save(self, table: Table, name: str, record: Struct | None) -> None:
         """None deletes. The record is encoded as it is at the next drain."""
@@ -239,18 +260,18 @@ class Outbox:
 
     def tell(self, at_s: float, kind: Kind, detail: str, **about: Any) -> None:
         self.release(about.get("request", ""))
-        self._append(Event(self.next_event, at_s, kind, detail, term=self._term, **about))
+        self._append(Event(self.next_event, at_s, kind, detail, term=self.term, **about))
 
     def hold(self, at_s: float, kind: Kind, detail: str, request: str, **about: Any) -> None:
         """Keeps a request's first event back until it is released, or until there is other news of that request."""
-        self._held[request] = Event(0, at_s, kind, detail, request=request, term=self._term, **about)
+        self._held[request] = Event(0, at_s, kind, detail, request=request, term=self.term, **about)
 
     def is_held(self, request: str) -> bool:
         return request in self._held
 
     def release(self, request: str) -> None:
         if event := self._held.pop(request, None):
-            at_s = max(event.at_s, self._recent[-1].at_s) if self._recent else event.at_s
+            at_s = max(event.at_s, self.newest_s)
             self._append(msgspec.structs.replace(event, number=self.next_event, at_s=at_s))
 
     def _append(self, event: Event) -> None:
@@ -263,8 +284,15 @@ class Outbox:
         reporter = event.link or event.site if event.kind in ("site_trouble", "capacity_measured") else None
         share = self._callers if event.who or reporter else self._own
         for number in share.put((event.who, reporter), event.number):
-            del self._recent[bisect_left(self._recent, number, key=_NUMBER)]
+            self._discard(number)
             self.save("event", f"{number:012}", None)
+
+    def _discard(self, number: int) -> None:
+        index = bisect_left(self._recent, number, key=_NUMBER)
+        if index < len(self._recent) and self._recent[index].number == number:
+            del self._recent[index]
+        self._own.discard(number)
+        self._callers.discard(number)
 
     def events(self, after: int, limit: int) -> list[Event]:
         start = bisect_right(self._recent, after, key=_NUMBER)
@@ -280,11 +308,9 @@ class Outbox:
         return events
 
 
-def check_format(saved: Mapping[str, bytes], settings: Settings, outbox: Outbox) -> None:
-    """Refuses a ledger that it would misread, and marks a new one with its format."""
-    records = [record for _, record in saved_in(saved, "cluster", ClusterRecord)]
-    for record in records:
-        if record.format != FORMAT:
-            raise Invalid("ledger", f"it has format {record.format}, and this controller reads format {FORMAT}")
-    if not records:
-        outbox.save("cluster", "format", ClusterRecord(FORMAT, settings.round_s))
+def read_format(changes: Changes) -> ClusterRecord | None:
+    """Refuses a ledger that this controller would misread."""
+    record = next((record for _, record in saved_in(changes, "cluster", ClusterRecord)), None)
+    if record and record.format != FORMAT:
+        raise Invalid("ledger", f"it has format {record.format}, and this controller reads format {FORMAT}")
+    return record

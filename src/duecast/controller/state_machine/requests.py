@@ -1,7 +1,7 @@
 """The life of a request after its answer: complete, cancelled or forgotten. What goes wrong is for `warning`."""
 
 from collections import Counter, OrderedDict, defaultdict
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator
 
 import msgspec
 
@@ -9,10 +9,11 @@ from duecast.controller.state_machine.capacity import Capacity
 from duecast.controller.state_machine.losses import Losses, ReachRecord
 from duecast.controller.state_machine.order_book import OrderBook
 from duecast.controller.state_machine.records import (
-    ClusterRecord,
+    Changes,
     Outbox,
     PlanRecord,
     RequestRecord,
+    deleted_in,
     plan_from,
     plan_record,
     saved_in,
@@ -63,36 +64,78 @@ class Requests:
         self._ended: OrderedDict[str, RequestRecord] = OrderedDict()
         """In the order in which they ended."""
         self._accepted, self._refused = FairShare[str](MAX_ENDED_BYTES), FairShare[str](MAX_REFUSED_BYTES)
+        self._misfits: dict[str, Failure | None] = {}
+        """The requests that this cluster file contradicts, each with the reason if its plan had to be discarded."""
 
-    def restore(self, saved: Mapping[str, bytes], now_s: float) -> None:
-        """The cluster file may have changed since these were saved. What it no longer allows is lost capacity."""
-        first_round_s = next((each.round_s for _, each in saved_in(saved, "cluster", ClusterRecord)), 0.0)
-        self.losses.inherited_reach = dict(saved_in(saved, "reach", ReachRecord)).get("orders")
-        plans = dict(saved_in(saved, "plan", PlanRecord))
-        for record in sorted((record for _, record in saved_in(saved, "request", RequestRecord)), key=age_rank):
+    def apply(self, changes: Changes, first_round_s: float) -> None:
+        """`first_round_s` is the length of a round in those plans that do not say it."""
+        for _, reach in saved_in(changes, "reach", ReachRecord):
+            self.losses.inherited_reach = reach
+        for id_ in deleted_in(changes, "request"):
+            if id_ in self._planner.promises:
+                self._apply_news(self.by_id[id_], msgspec.structs.replace(self.by_id[id_], state="cancelled"))
+                self.warnings.note(self.by_id[id_])
+            if id_ in self.by_id:
+                self._unlist(id_)
+        records = sorted((record for _, record in saved_in(changes, "request", RequestRecord)), key=age_rank)
+        plans = dict(saved_in(changes, "plan", PlanRecord))
+        for record in records:
+            if record.id in self._planner.promises:
+                self._apply_news(self.by_id[record.id], record)
+                continue
             self._remember(record)
             if record.state == "active":
                 self._sites.pinned[record.dataset.id] = (0, 0)
-                self._drop_removed_destinations(record, now_s)
-                plan = plans[record.id]
-                self._planner.restore(promise := self._promise_from(record, plan, plan.round_s or first_round_s))
-                self._assume_holdings(promise)
-                # What a plan implies cannot show that any of it is done. Sifting them all took a third of a takeover.
-                if promise.plan.served <= promise.destinations and record.dataset.id not in self.active:
-                    self._sites.stale_datasets.discard(record.dataset.id)
-                else:
-                    self._sites.stale_datasets.add(record.dataset.id)
+                self._apply_plan(record, plans.pop(record.id), first_round_s)
                 self._activate(record)
-                self.publish_plan(promise, save=False)
-                if record.id in self._unacknowledged.inherited:
-                    self._orders.withheld[record.id] = record.dataset.id
-                else:
-                    self.warnings.note(record)
-        ended = (record for record in self.by_id.values() if record.state != "active")
-        for record in sorted(ended, key=lambda record: record.ended_s or 0):
-            self._retire(record, len(saved[f"request/{record.id}"]))
-        for record in [self.by_id[id_] for id_ in self._planner.promises if self.by_id[id_].dropped]:
+        for id_, plan in plans.items():
+            self._apply_plan(self.by_id[id_], plan, first_round_s)
+        for record in sorted((each for each in records if each.state != "active"), key=lambda each: each.ended_s or 0):
+            self._retire(self.by_id[record.id], len(changes[f"request/{record.id}"] or b""))
+        for id_ in (*(record.id for record in records), *deleted_in(changes, "unacknowledged")):
+            if id_ in self.by_id and id_ not in self._unacknowledged.inherited:
+                self.warnings.note(self.by_id[id_])
+
+    def _apply_news(self, record: RequestRecord, news: RequestRecord) -> None:
+        """Changes an active request's record in place, since several indexes refer to it."""
+        waited = self._waiting(record)
+        for name in record.__struct_fields__:
+            setattr(record, name, getattr(news, name))
+        for site in waited:
+            if site not in record.waiting:
+                self._complete(record, site)
+        if record.state != "active":
+            self._deactivate(record)
+
+    def _apply_plan(self, record: RequestRecord, plan: PlanRecord, first_round_s: float) -> None:
+        dataset = record.dataset.id
+        if record.id in self._planner.promises:
+            self._planner.withdraw(self._planner.promises[record.id])
+        self._misfits.pop(record.id, None)
+        self._planner.restore(promise := self._promise_from(record, plan, plan.round_s or first_round_s))
+        self._deduce_holdings(promise)
+        # The leader has checked this plan against the holdings, so a new leader need not check it again.
+        if promise.plan.served <= promise.destinations and all(each is record for each in self.active.get(dataset, ())):
+            self._sites.stale_datasets.discard(dataset)
+        else:
+            self._sites.stale_datasets.add(dataset)
+        self.publish_plan(promise, save=False)
+
+    def lead(self, now_s: float) -> None:
+        """The cluster file may have changed since the records were saved. What it no longer allows is lost capacity."""
+        for id_ in self._unacknowledged.inherited.keys() & self._planner.promises.keys():
+            self._orders.withheld[id_] = self.by_id[id_].dataset.id
+        for record in sorted((self.by_id[id_] for id_ in self._misfits), key=age_rank):
+            self._drop_removed_destinations(record, now_s)
+            promise = self._planner.promises[record.id]
+            if failure := self._misfits.pop(record.id):
+                self.losses.plan_discarded(record, promise.destinations, failure)
+                self.publish_plan(promise)
             self._end_if_done(record, now_s)
+
+    def _waiting(self, record: RequestRecord) -> list[str]:
+        """The destinations that are not complete, of those that the cluster file has."""
+        return [site for site in record.waiting if site in self._number]
 
     def next_id(self) -> str:
         """The number of the request's first event, unless that of an earlier request is still held back."""
@@ -105,12 +148,15 @@ class Requests:
                 if record.id in self._unacknowledged.inherited:  # that site can never say whether it had begun
                     self._unacknowledged.acknowledge(record.id)
                     self._unacknowledged.accept(record, now_s, due_soon=False)
+                    self._orders.stop_withholding(record.id)
                 self.warnings.destination_removed(record, site, now_s)
 
     def _promise_from(self, record: RequestRecord, plan: PlanRecord, saved_round_s: float) -> Promise:
         """A plan that makes no sense with this cluster file is discarded, and the first repair looks for another."""
         backbone, settings = self._planner.backbone, self._planner.settings
-        destinations = frozenset(self._number[site] for site in record.waiting)
+        destinations = frozenset(self._number[site] for site in self._waiting(record))
+        if len(destinations) < len(record.waiting):
+            self._misfits[record.id] = None
         promise = Promise(record.id, record.dataset, destinations, plan.end_round)
         failure: Failure
         if saved_round_s != settings.round_s:
@@ -123,11 +169,10 @@ class Requests:
         else:
             promise.plan = plan_from(plan, backbone)
             return promise
-        self.losses.plan_discarded(record, destinations, failure)
-        self._outbox.save("plan", record.id, plan_record(promise, backbone, settings.round_s))
+        self._misfits[record.id] = failure
         return promise
 
-    def _assume_holdings(self, promise: Promise) -> None:
+    def _deduce_holdings(self, promise: Promise) -> None:
         """A plan that passed the checker says what sites held: all that they send or need, and are not to receive."""
         backbone, dataset = self._planner.backbone, promise.dataset
         implied: defaultdict[int, int] = defaultdict(int, dict.fromkeys(promise.plan.served, dataset.whole))
@@ -136,7 +181,7 @@ class Requests:
         for link, chunks in promise.plan.routes.items():
             implied[backbone.heads[link]] &= ~chunks
         for site, chunks in implied.items():
-            self._sites.assume(site, dataset.id, chunks | self._planner.holdings[dataset.id].get(site, 0))
+            self._sites.deduce(site, dataset.id, chunks)
 
     def add(self, record: RequestRecord, now_s: float) -> None:
         """Takes in a request that has just been answered. If with a yes, the planner has its promise."""
@@ -185,17 +230,21 @@ class Requests:
             self._forget(id_)
 
     def _forget(self, id_: str) -> None:
-        record = self._ended.pop(id_)
+        self._unlist(id_)
+        self._outbox.save("request", id_, None)
+
+    def _unlist(self, id_: str) -> None:
+        record = self.by_id.pop(id_)
+        self._ended.pop(id_, None)
         self._accepted.discard(id_)
         self._refused.discard(id_)
-        del self.by_id[id_], self.by_key[record.caller.tenant, record.key]
-        self._outbox.save("request", id_, None)
+        del self.by_key[record.caller.tenant, record.key]
 
     def _activate(self, record: RequestRecord) -> None:
         self.active[record.dataset.id].append(record)
         self.active_count[record.caller.tenant] += 1
         self._orders.pin(record.dataset, self._planner.holdings[record.dataset.id])
-        for site in record.waiting:
+        for site in self._waiting(record):
             self._owe(record, site, 1)
 
     def _owe(self, record: RequestRecord, site: str, copies: int) -> None:
@@ -223,9 +272,7 @@ class Requests:
             if record.id in checked_for and site in record.waiting:
                 at_s = max(record.submitted_s, min(holding.landed_s or now_s, now_s))
                 self.warnings.landed(record, site, at_s, now_s)
-                self._planner.complete(self._planner.promises[record.id], self._number[site])
-                self._sites.stale_datasets.add(dataset)
-                self._owe(record, site, -1)
+                self._complete(record, site)
                 self._save(record)
                 self._end_if_done(record, now_s)
 
@@ -238,17 +285,27 @@ class Requests:
             )
             self.end(record, "cancelled", now_s)
 
+    def _complete(self, record: RequestRecord, site: str) -> None:
+        self._planner.complete(self._planner.promises[record.id], self._number[site])
+        self._sites.stale_datasets.add(record.dataset.id)
+        self._owe(record, site, -1)
+
     def end(self, record: RequestRecord, state: RequestState, now_s: float) -> None:
-        record.state, record.ended_s, dataset = state, now_s, record.dataset.id
+        record.state, record.ended_s = state, now_s
+        self._deactivate(record)
         self.warnings.cancel(record)
-        self._planner.withdraw(promise := self._planner.promises[record.id])
-        self._orders.list_bookings(promise)
         self._outbox.save("plan", record.id, None)
         self._save(record)
         self._retire(record)
+
+    def _deactivate(self, record: RequestRecord) -> None:
+        dataset = record.dataset.id
+        self._planner.withdraw(promise := self._planner.promises[record.id])
+        self._orders.list_bookings(promise)
+        self._misfits.pop(record.id, None)
         self.active_count[record.caller.tenant] -= 1
         self.active[dataset] = [each for each in self.active[dataset] if each is not record]
-        for site in record.waiting:
+        for site in self._waiting(record):
             self._owe(record, site, -1)
         if not self.active[dataset]:
             del self.active[dataset]

@@ -1,4 +1,10 @@
-"""What the movers have reported: who is up, and what they hold. Soft state, but for who is down and what is told."""
+"""What the movers have reported: who is up, and what they hold. Soft state, but for who is down and what is told.
+
+A standby takes in the chunks that sites gain, and *defers* whatever a leader would have to act on: a loss, a landing
+that completes a request, a removal. It defers too where the ledger and an inventory may have come in the wrong order.
+A site's first inventory to the new leader is then taken as if it repeated the deferred holdings. So the leader ends up
+knowing just what a full inventory would have told it, at a cost that does not depend on how much the site holds.
+"""
 
 import math
 from collections.abc import Mapping
@@ -9,7 +15,7 @@ from typing import NamedTuple
 from msgspec import Struct
 from msgspec.structs import replace
 
-from duecast.controller.state_machine.records import DatasetRecord, Outbox, saved_in
+from duecast.controller.state_machine.records import Changes, DatasetRecord, Outbox, deleted_in, saved_in
 from duecast.model.api import SiteView
 from duecast.model.causes import ChunksLost, Failure, Loss, MoverRestarted, SiteDown, SourceChanged
 from duecast.model.chunks import Chunks, from_runs, runs
@@ -24,6 +30,8 @@ STRAGGLE_S = 1.0
 """After the last that came. If nine in ten are in, the rest get no more: every answer waits meanwhile."""
 MAX_UNKNOWN = 10_000
 """How many datasets are remembered that a site holds and the catalogue lacks. The newest may be being published."""
+MAX_UNKNOWN_ITEMS = 64
+"""A standby keeps no holding of an unknown dataset that lists more runs and requests than this."""
 LONGEST_BOOT = 200
 
 
@@ -47,9 +55,17 @@ class Interruption(NamedTuple):
 
 @dataclass
 class SiteState:
-    heard_s: float
+    heard_s: float = 0.0
     boot: str | None = None
-    """None until it reports to this leader."""
+    """None until its first inventory."""
+    has_reported: bool = False
+    """It has reported to this controller as its leader, and so obeys no earlier one."""
+    standby_holdings: dict[str, Holding] = field(default_factory=dict)
+    """Until then, what its standby inventories have said."""
+    deferred: set[str] = field(default_factory=set)
+    """The datasets of which those may say something else than is believed."""
+    checked: set[str] = field(default_factory=set)
+    """The datasets of which those say that they complete a request."""
     number: int = 0
     free_bytes: int | None = None
     clock_offset_s: float | None = None
@@ -69,10 +85,6 @@ class SiteState:
     """The latest of each kind."""
     changed_originals: set[str] = field(default_factory=set)
     """The datasets whose published files are no longer what they were."""
-
-    @property
-    def has_reported(self) -> bool:
-        return self.boot is not None
 
     def holds_any(self, dataset: str) -> bool:
         return dataset in self.datasets or dataset in self.loose or dataset in self.unknown
@@ -94,28 +106,63 @@ class Change(NamedTuple):
 
 
 class Sites:
-    def __init__(self, planner: Planner, outbox: Outbox, saved: Mapping[str, bytes], now_s: float) -> None:
+    def __init__(self, planner: Planner, outbox: Outbox) -> None:
         self._planner, self._outbox, self._names = planner, outbox, planner.backbone.names
-        silence_s = planner.settings.silence_s
-        self._states = [SiteState(now_s - silence_s + min(silence_s, TAKEOVER_S)) for _ in self._names]
-        numbers = planner.backbone.site
-        down = {numbers[name]: record for name, record in saved_in(saved, "site", DownRecord) if name in numbers}
-        planner.down = set(down)
-        self._down_s = {site: record.since_s for site, record in down.items()}
+        self._down_s: dict[int, float] = {}
         """When each site was last called down."""
-        self.awaited = set(range(len(self._names))) - planner.down
+        self._states = [SiteState() for _ in self._names]
+        self.awaited: set[int] = set()
         """Sites that are thought to be up, and have not yet reported to this leader."""
         self._missed: set[int] = set()
         """Those of them whose links have died meanwhile. They were away, though never called down."""
         self._heard_any_s = -math.inf
-        self._troubles = dict(saved_in(saved, "troubles", TroublesRecord))
+        self._troubles: dict[str, TroublesRecord] = {}
         self.stale_datasets: set[str] = set()
         """Whose holdings have changed since the last replan."""
         self.pinned: dict[str, tuple[int, int]] = {}
         """For each dataset with an active request, the (term, version) of the first orders that say to keep it."""
-        self.began_s = self._checked_s = now_s
+        self.began_s = self._checked_s = 0.0
         self._arrived_s: float | None = None
         """When an awaited site reported, if any has since the last check."""
+
+    def apply(self, changes: Changes) -> None:
+        numbers, down = self._planner.backbone.site, self._planner.down
+        for name, record in saved_in(changes, "site", DownRecord):
+            if name in numbers:
+                down.add(numbers[name])
+                self._down_s[numbers[name]] = record.since_s
+        down.difference_update(numbers[name] for name in deleted_in(changes, "site") if name in numbers)
+        self._troubles.update(saved_in(changes, "troubles", TroublesRecord))
+
+    def note_removal(self, site: int, dataset: str) -> None:
+        """The site is to delete its replica."""
+        state = self._states[site]
+        state.removals.add(dataset)
+        if not state.has_reported:
+            state.deferred.add(dataset)
+        self.assume(site, dataset, 0)
+
+    def deduce(self, site: int, dataset: str, chunks: Chunks) -> None:
+        """The ledger implies that the site holds at least these chunks. Its own word will overrule that."""
+        if chunks & ~(held := self._planner.holdings[dataset].get(site, 0)):
+            self._states[site].deferred.add(dataset)
+            self.assume(site, dataset, held | chunks)
+
+    def forget(self, dataset: str) -> None:
+        """The dataset has left the catalogue. Only a standby can still think that some site holds it."""
+        for site in list(self._planner.holdings[dataset]):
+            self.assume(site, dataset, 0)
+        del self._planner.holdings[dataset]
+        for state in (each for each in self._states if not each.has_reported):
+            state.loose.pop(dataset, None)
+            (state.deferred.add if dataset in state.standby_holdings else state.deferred.discard)(dataset)
+
+    def lead(self, now_s: float) -> None:
+        silence_s = self._planner.settings.silence_s
+        for state in self._states:
+            state.heard_s = now_s - silence_s + min(silence_s, TAKEOVER_S)
+        self.awaited = set(range(len(self._names))) - self._planner.down
+        self.began_s = self._checked_s = now_s
 
     def __getitem__(self, site: int) -> SiteState:
         return self._states[site]
@@ -131,36 +178,31 @@ class Sites:
     def note_dead_links(self, links: list[int]) -> None:
         self._missed |= self.awaited.intersection(self._planner.backbone.tails[link] for link in links)
 
-    def in_sequence(self, site: int, inventory: Inventory) -> bool:
+    def can_take(self, site: int, inventory: Inventory, known: Mapping[str, DatasetRecord]) -> bool:
+        """Whether the inventory is in sequence, and within what a standby keeps of datasets that it does not know."""
         state = self._states[site]
+        if inventory.standby:
+            unknown = (each for dataset, each in inventory.holdings.items() if dataset not in known)
+            too_long = any(len(each.runs) + len(each.checked_for) > MAX_UNKNOWN_ITEMS for each in unknown)
+            too_many = not inventory.full and len(state.standby_holdings) > len(known) + MAX_UNKNOWN
+            if state.has_reported or too_long or too_many:
+                return False
         if inventory.full:
             return inventory.boot != state.boot or inventory.number > state.number
         return inventory.boot == state.boot and inventory.number == state.number + 1
 
     def take(self, site: int, inventory: Inventory, known: Mapping[str, DatasetRecord], now_s: float) -> Change:
         state = self._states[site]
-        failed = self._take_failures(site, inventory, now_s)
-        if not state.has_reported:
-            state.first_obeyed = inventory.obeying
-        state.heard_s, state.boot, state.number, state.obeying = (
-            now_s,
-            inventory.boot,
-            inventory.number,
-            inventory.obeying,
-        )
+        failed = not inventory.standby and self._take_failures(site, inventory, now_s)
+        if inventory.standby:
+            self._defer(state, inventory, known)
+        else:
+            inventory = inventory if state.has_reported else self._with_deferred(state, inventory)
+            self._hear(site, inventory, now_s)
+        state.boot, state.number, state.obeying = inventory.boot, inventory.number, inventory.obeying
         state.free_bytes, state.clock_offset_s = inventory.free_bytes, inventory.clock_s - now_s
         state.movers = inventory.movers
-        self._heard_any_s = now_s
         self._planner.set_resources(site, inventory)
-        if site in self.awaited:
-            self.awaited.remove(site)
-            self._arrived_s = now_s
-        if site in self._planner.down:
-            self._planner.down.remove(site)
-            self._outbox.save("site", inventory.site, None)
-            self._outbox.tell(now_s, "site_up", f"site {inventory.site} is back", site=inventory.site)
-        if inventory.troubles:
-            self._tell_troubles(site, inventory, now_s)
         loose = sorted(state.loose.keys() & self.pinned.keys())
         holdings = self._reported(state, inventory, known, loose)
         state.changed_originals.difference_update(inventory.holdings)
@@ -172,6 +214,43 @@ class Sites:
             if chunks
         }
         return Change(holdings, lost, failed, not state.datasets.isdisjoint(loose))
+
+    def _defer(self, state: SiteState, inventory: Inventory, known: Mapping[str, DatasetRecord]) -> None:
+        if inventory.full:
+            state.standby_holdings, state.deferred, state.checked = {}, set(state.removals), set()
+        for dataset, holding in inventory.holdings.items():
+            if holding.runs:
+                state.standby_holdings[dataset] = holding
+            else:
+                state.standby_holdings.pop(dataset, None)
+            early = dataset in state.removals or (dataset not in known and holding.runs)
+            (state.deferred.add if early else state.deferred.discard)(dataset)
+            (state.checked.add if holding.checked_for else state.checked.discard)(dataset)
+
+    def _with_deferred(self, state: SiteState, inventory: Inventory) -> Inventory:
+        """The site's first inventory to this leader, with all that was deferred."""
+        said, datasets = state.standby_holdings, state.deferred | state.checked.intersection(self.pinned)
+        state.standby_holdings, state.deferred, state.checked = {}, set(), set()
+        state.has_reported, state.first_obeyed = True, inventory.obeying
+        if inventory.full:
+            return inventory
+        listed = sorted(each for each in datasets if each in said or state.unlisted is None)
+        if state.unlisted is not None:  # the later pages settle the rest
+            state.unlisted.update(datasets)
+        return replace(inventory, holdings={each: said.get(each, Holding(())) for each in listed} | inventory.holdings)
+
+    def _hear(self, site: int, inventory: Inventory, now_s: float) -> None:
+        """The site is up, and obeys this leader."""
+        self._states[site].heard_s = self._heard_any_s = now_s
+        if site in self.awaited:
+            self.awaited.remove(site)
+            self._arrived_s = now_s
+        if site in self._planner.down:
+            self._planner.down.remove(site)
+            self._outbox.save("site", inventory.site, None)
+            self._outbox.tell(now_s, "site_up", f"site {inventory.site} is back", site=inventory.site)
+        if inventory.troubles:
+            self._tell_troubles(site, inventory, now_s)
 
     def _reported(
         self, state: SiteState, inventory: Inventory, known: Mapping[str, DatasetRecord], loose: list[str]
@@ -255,7 +334,7 @@ class Sites:
         chunks = from_runs(holding.runs) & dataset.whole
         landed = holding.landed and chunks == dataset.whole
         if dataset.id in state.removals:
-            if not chunks:
+            if not chunks and state.has_reported:
                 state.removals.remove(dataset.id)
                 record.removals.remove(self._names[site])
                 self._outbox.save("dataset", dataset.id, record)
@@ -263,6 +342,9 @@ class Sites:
         elif chunks and not landed and not (dataset.id in self.pinned and state.obeying >= self.pinned[dataset.id]):
             state.loose[dataset.id], chunks = chunks, 0
         before = self._planner.holdings[dataset.id].get(site, 0)
+        if not state.has_reported and dataset.id in self.pinned and before & ~chunks:
+            state.deferred.add(dataset.id)
+            chunks |= before
         self.assume(site, dataset.id, chunks, landed=landed, allocated=holding.allocated if holding.runs else None)
         return before & ~chunks if dataset.id in self.pinned else 0
 
@@ -270,7 +352,7 @@ class Sites:
         del self.pinned[dataset]
         for site, chunks in list(self._planner.holdings[dataset].items()):
             state = self._states[site]
-            if dataset not in self._planner.landed[site] and state.has_reported:
+            if dataset not in self._planner.landed[site] and state.boot is not None:
                 state.loose[dataset] = chunks
                 self.assume(site, dataset, 0)
 

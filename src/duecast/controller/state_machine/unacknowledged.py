@@ -13,13 +13,13 @@ orders. Without the proof the yes stands, with a warning if it needs one. So a r
 Until it is decided, the request is shown to nobody. Only a retry of that very submission has to wait.
 """
 
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Iterable, Iterator
 from typing import NamedTuple
 
 from msgspec import Struct
 
 from duecast.controller.state_machine.order_book import OrderBook
-from duecast.controller.state_machine.records import Outbox, RequestRecord, saved_in
+from duecast.controller.state_machine.records import Changes, Outbox, RequestRecord, deleted_in, saved_in
 from duecast.controller.state_machine.sites import Sites
 from duecast.model.units import format_time
 from duecast.planner.state import Planner
@@ -38,14 +38,17 @@ class Verdict(NamedTuple):
 
 
 class Unacknowledged:
-    def __init__(
-        self, planner: Planner, sites: Sites, orders: OrderBook, outbox: Outbox, saved: Mapping[str, bytes]
-    ) -> None:
+    def __init__(self, planner: Planner, sites: Sites, orders: OrderBook, outbox: Outbox) -> None:
         self._planner, self._sites, self._orders, self._outbox = planner, sites, orders, outbox
-        self.inherited = dict(saved_in(saved, "unacknowledged", UnacknowledgedRecord))
+        self.inherited: dict[str, UnacknowledgedRecord] = {}
         """An earlier leader's marks, by request. Each may yet become a refusal."""
         self._new: list[RequestRecord] = []
         """This leader's yeses whose first commit is the next one."""
+
+    def apply(self, changes: Changes) -> None:
+        self.inherited.update(saved_in(changes, "unacknowledged", UnacknowledgedRecord))
+        for request in deleted_in(changes, "unacknowledged"):
+            self.inherited.pop(request, None)
 
     def accept(self, record: RequestRecord, now_s: float, *, due_soon: bool) -> None:
         """Records a yes as an event: in the next commit, or in the one after that if it is `due_soon`."""

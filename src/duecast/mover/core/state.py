@@ -5,6 +5,9 @@ always the mover's own monotonic clock.
 """
 
 import math
+from collections.abc import Iterator
+from contextlib import contextmanager
+from dataclasses import dataclass, field
 
 from msgspec.msgpack import encode
 from msgspec.structs import replace
@@ -29,6 +32,21 @@ from duecast.mover.core.turns import Turns
 
 PAGE_BYTES = MAX_INVENTORY_BYTES // 8
 """An inventory takes no further holding once it is this large. That leaves room for the largest single holding."""
+
+
+@dataclass(eq=False)
+class ReportStream:
+    """What one session with a controller has yet to be told."""
+
+    number: int = 0
+    """That of its last inventory, or zero before the first."""
+    changed: set[str] = field(default_factory=set)
+    unlisted: list[str] = field(default_factory=list)
+    """What is left for the next pages of an inventory, the most pressing last."""
+
+    @property
+    def has_news(self) -> bool:
+        return not self.number or bool(self.changed or self.unlisted)
 
 
 def _check(orders: Orders) -> None:
@@ -75,8 +93,9 @@ class MoverCore:
         self._landing: dict[str, frozenset[str]] = {}  # and those of them that were known when its landing began
         self._land_again_s: dict[str, float] = {}
         self._removals: set[str] = set()  # one that finds a landing under way waits for its end
-        self._changed: set[str] = set()
-        self._unlisted: list[str] = []  # what is left for the next pages of an inventory, the most pressing last
+        self._to_leader = ReportStream()
+        self._new_leader = False
+        self._to_standbys: list[ReportStream] = []
         self._troubles = Troubles()
         self._reports, self._new_rates = 0, False
         self._slow: set[str] = set()
@@ -177,7 +196,7 @@ class MoverCore:
             return
         gained, lost, was_known = stored.held & ~stock.held, stock.held & ~stored.held, stock.stored is not None
         stock.dataset, stock.stored = stored.dataset, stored
-        self._changed.add(dataset)
+        self._note_change(dataset)
         if not stored.landed:
             stock.landed_s, stock.checked_for = None, frozenset()
         if lost:
@@ -191,7 +210,7 @@ class MoverCore:
         """Call before `holds`, and from time to time while a tree is built."""
         if footprint != self.space.footprints.get(dataset):
             self.space.note(dataset, footprint)
-            self._changed.add(dataset)
+            self._note_change(dataset)
 
     def landing_ended(self, dataset: str, now_s: float, *, sure: bool = True) -> None:
         """Call `holds` first. Unless that says that it has landed, and the store is `sure`, it is tried again later."""
@@ -200,7 +219,7 @@ class MoverCore:
             self._free(dataset)
         elif sure and stock.landed:
             stock.landed_s, stock.checked_for = stock.landed_s or self.leader_s(now_s), requests
-            self._changed.add(dataset)
+            self._note_change(dataset)
             self._land_if_whole(dataset)  # for a request that came meanwhile
         elif requests.isdisjoint(self._promised.get(dataset, ())):  # it was abandoned, so nothing has gone wrong
             self._land_if_whole(dataset)
@@ -223,34 +242,61 @@ class MoverCore:
 
     @property
     def has_news(self) -> bool:
-        return bool(self._changed) or self._troubles.has_unsent or self._new_loss
+        return bool(self._to_leader.changed) or self._troubles.has_unsent or self._new_loss
 
     @property
     def has_urgent_news(self) -> bool:
         """Somebody waits for a landing, a loss, or a new rate to be obeyed. Mere chunks matter to the next replan."""
-        landed = (self.stocks[each].landed for each in self._changed & self.stocks.keys())
+        landed = (self.stocks[each].landed for each in self._to_leader.changed & self.stocks.keys())
         return self._new_rates or self._new_loss or self._troubles.has_unsent or any(landed)
 
-    def inventory(self, *, full: bool, free_bytes: int, date_s: float, now_s: float) -> Inventory:
-        """Each must be sent. After any that may have been lost, send a full one."""
+    def _note_change(self, dataset: str) -> None:
+        for stream in self._to_leader, *self._to_standbys:
+            stream.changed.add(dataset)
+
+    @contextmanager
+    def standby_stream(self) -> Iterator[ReportStream]:
+        """Collects the changes for a new session, for as long as that lasts."""
+        self._to_standbys.append(stream := ReportStream())
+        try:
+            yield stream
+        finally:
+            self._to_standbys.remove(stream)
+
+    def report_to_leader(self, stream: ReportStream) -> None:
+        """The session's controller leads now. Its inventories go on from where the standby ones have stopped."""
+        self._to_leader, self._new_leader = stream, True
+
+    def inventory(
+        self, *, full: bool, free_bytes: int, date_s: float, now_s: float, standby: ReportStream | None = None
+    ) -> Inventory:
+        """For the leader, or for a standby. Each must be sent. After any that may have been lost, send a full one."""
+        stream, self._reports = standby or self._to_leader, self._reports + 1
+        stream.number = self._reports if full else stream.number + 1  # so a full one is newer than any before it
         if full:  # what promises depend on goes first
             duties = {duty.dataset.id for duty in self.orders.duties} if self.orders else set()
             held = [dataset for dataset, stock in self.stocks.items() if stock.held or stock.changed]
-            self._unlisted = sorted(held, key=lambda each: self.stocks[each].landed and each not in duties)[::-1]
+            stream.unlisted = sorted(held, key=lambda each: self.stocks[each].landed and each not in duties)[::-1]
         else:
-            self._unlisted += sorted(self._changed, reverse=True)
+            stream.unlisted += sorted(stream.changed, reverse=True)
         holdings, size_bytes = {}, 0
-        while self._unlisted and size_bytes < PAGE_BYTES:
-            dataset = self._unlisted.pop()
+        while stream.unlisted and size_bytes < PAGE_BYTES:
+            dataset = stream.unlisted.pop()
             holdings[dataset] = self._holding(dataset)
             size_bytes += len(dataset) + len(encode(holdings[dataset]))
-        measured_bps, (first_trouble, troubles) = self._measurements(now_s), self._troubles.send(afresh=full)
-        self._changed.clear()
-        self._reports, self._new_rates, self._new_loss = self._reports + 1, False, False
+        stream.changed.clear()
+        measured_bps: dict[str, int] = {}
+        first_trouble, troubles = None, tuple[str, ...]()
+        if not standby:
+            afresh = full or self._new_leader
+            measured_bps, (first_trouble, troubles) = self._measurements(now_s), self._troubles.send(afresh=afresh)
+            self._new_leader = self._new_rates = self._new_loss = False
         obeying = self.obeying  # saved ones too, or all its chunks would count as lost for a moment after a restart
-        head = self.site, self._boot, self._reports, full
+        head = self.site, self._boot, stream.number, full
         tail = measured_bps, troubles, (), first_trouble
-        inventory = Inventory(*head, holdings, free_bytes, date_s, obeying, *tail, more=bool(self._unlisted))
+        inventory = Inventory(
+            *head, holdings, free_bytes, date_s, obeying, *tail, more=bool(stream.unlisted), standby=bool(standby)
+        )
         _, free_inodes, block_bytes = self.space.vacancy
         inventory = replace(inventory, free_inodes=free_inodes, block_bytes=block_bytes, speeds=self.speedometer.speeds)
         return replace(inventory, failures=self._troubles.failures(now_s - self.settings.slot_s))
@@ -270,7 +316,8 @@ class MoverCore:
     def _tidy(self, orders: Orders) -> None:
         self._duties = {duty.dataset.id: duty.dataset for duty in orders.duties}
         self._removals = set(orders.removals) - self._promised.keys() if self._fresh else set()
-        self._changed |= self._removals - self.stocks.keys()  # the leader waits to hear that nothing is left of them
+        for dataset in self._removals - self.stocks.keys():  # the leader waits to hear that nothing is left of them
+            self._note_change(dataset)
         for dataset, stock in list(self.stocks.items()):
             stock.checked_for = stock.checked_for.intersection(self._promised.get(dataset, ()))
             if self._is_unwanted(stock) and dataset not in self._landing:
@@ -299,7 +346,7 @@ class MoverCore:
 
     def _free(self, dataset: str) -> None:
         del self.stocks[dataset]
-        self._changed.add(dataset)
+        self._note_change(dataset)
         self._out.append(Free(dataset))
 
     def _land_if_whole(self, dataset: str) -> None:

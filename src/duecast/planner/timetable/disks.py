@@ -78,11 +78,11 @@ class Disks:
 
     def room(self) -> Ints:
         """What nothing has claimed at each site. It is negative if something else has filled the disk."""
-        self._settle()
+        self.settle()
         return self._room.copy()
 
     def claim(self, site: int, dataset: str) -> Space:
-        self._settle()
+        self.settle()
         return self._claims.get(dataset, {}).get(site, NOTHING)
 
     def to_land(self, site: int, dataset: Dataset) -> Space:
@@ -110,7 +110,7 @@ class Disks:
     def claim_backfill(self, wanted: Mapping[str, Holdings]) -> set[tuple[str, int]]:
         """Replace the claims of all backfill. Returns each (dataset, site) that is refused for lack of room."""
         self.set_backfill({})
-        self._settle()
+        self.settle()
         refused = set()
         for id_, fetches in wanted.items():
             if plans := self._plans.get(id_):
@@ -122,10 +122,11 @@ class Disks:
                         refused.add((id_, site))
                 self.backfill[id_] = {site: chunks for site, chunks in fetches.items() if (id_, site) not in refused}
                 self._stale.add(id_)
-                self._settle()
+                self.settle()
         return refused
 
-    def _settle(self) -> None:
+    def settle(self) -> None:
+        """Works out the claims of the datasets that have changed. Every query does so first."""
         if not (self._limited and self._stale):
             return
         sites: list[int] = []

@@ -14,6 +14,7 @@ from duecast.mover.core.crew.messages import Grant, Report
 from duecast.mover.core.crew.readings import Readings
 from duecast.mover.core.crew.shares import Shares
 from duecast.mover.core.picker import ANY
+from duecast.mover.core.state import ReportStream
 from duecast.mover.core.stock import Stored
 
 CLOCK_SLACK = 0.98
@@ -101,8 +102,10 @@ class LeadCore(MemberCore):
             self.dealer.wake(stored.dataset.id, woken)
         super().holds(stored)
 
-    def inventory(self, *, full: bool, free_bytes: int, date_s: float, now_s: float) -> Inventory:
-        inventory = super().inventory(full=full, free_bytes=free_bytes, date_s=date_s, now_s=now_s)
+    def inventory(
+        self, *, full: bool, free_bytes: int, date_s: float, now_s: float, standby: ReportStream | None = None
+    ) -> Inventory:
+        inventory = super().inventory(full=full, free_bytes=free_bytes, date_s=date_s, now_s=now_s, standby=standby)
         return replace(inventory, movers=self.roll_call())
 
     def should_make_way(self, now_s: float) -> bool:

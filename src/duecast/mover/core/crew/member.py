@@ -111,7 +111,7 @@ class FollowerCore(MemberCore):
 
     def report(self, now_s: float) -> Report:
         troubles = self._troubles.hand_over()
-        self._changed.clear()
+        self._to_leader.changed.clear()
         return replace(
             super().report(now_s), troubles=troubles, failures=self._troubles.failures(now_s - self.timing.stall_s)
         )
