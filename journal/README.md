@@ -76,6 +76,7 @@ Simulated, seed 1, in on-time destination-PB:
 | [thousand-machines.md](thousand-machines.md) | 1,000 separate machines, with three faults at the peak |
 | [strict-judges.md](strict-judges.md) | Five loosened checks made strict again, what they then found, and fewer false alarms |
 | [true-causes.md](true-causes.md) | Warnings that are true and stay true; a promise that planned work broke |
+| [typed-causes.md](typed-causes.md) | Causes as recorded facts instead of guessed sentences, and warnings as one state machine |
 | [outside-check.md](outside-check.md) | An independent check of the promises |
 | [outside-check-apart.md](outside-check-apart.md) | That check widened, and on 16 separate machines with real power losses |
 

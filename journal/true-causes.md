@@ -1,5 +1,7 @@
 # Warnings that are true, and stay true
 
+This is how causes worked when they were sentences. [typed-causes.md](typed-causes.md) replaces the mechanism.
+
 The [last independent check](outside-check.md#after-the-last-fixes) left two things unfixed: a site's trouble was lost, and a copy
 that could never land blamed a link that had recovered. Then we ran the check on fresh seeds, and read the records of the runs
 that passed as well. Most of what follows was found that way. Each fix has a test that fails without it.

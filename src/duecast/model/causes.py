@@ -155,8 +155,6 @@ class Loss(Struct, frozen=True, omit_defaults=True):
     """When the controllers learned of the failure."""
     relied_on: Reliance | None = None
     """The bookings that it took. None if it took data, or struck the destination itself."""
-    through: str | None = None
-    """The failure hit this other request instead, whose repair now shares the reserve under `relied_on`."""
 
 
 class Overdue(_Fact, frozen=True, tag="overdue"):
@@ -194,16 +192,21 @@ class Cause(Struct, frozen=True, omit_defaults=True):
     """Work that was not done in time, after the last loss and with no failure known in that place."""
     blockers: tuple[Failure, ...] = ()
     """What keeps the destination from landing at all just now, whatever made it late. There is then no estimate."""
+    in_reserve: Reliance | None = None
+    """Its bookings that share a link's reserve just now. Only a repair books there, its own or another promise's."""
 
 
 def describe(cause: Cause, down: Container[str]) -> str:
     """What made the destination late, or may. `down` has the sites that are down now."""
-    losses = _listed([_describe_loss(loss, down) for loss in cause.losses])
-    if cause.delay is None:
-        return losses or f"it has less room than it was promised; {NO_FAILURE}"
-    if isinstance(cause.delay, Untyped):
-        return str(cause.delay)
-    return f"{cause.delay}, after {losses}" if losses else f"{cause.delay}; {NO_FAILURE}"
+    losses = _listed([_in_hindsight(loss.failure, down) for loss in cause.losses])
+    if cause.delay is None or isinstance(cause.delay, Untyped):
+        history = losses or str(cause.delay or "")
+    else:
+        history = f"{cause.delay}, after {losses}" if losses else f"{cause.delay}; {NO_FAILURE}"
+    reserve = ""
+    if cause.in_reserve:
+        reserve = f"link {'-'.join(cause.in_reserve.link)} is booked into its reserve for repairs"
+    return "; ".join(filter(None, (history, reserve))) or f"it has less room than it was promised; {NO_FAILURE}"
 
 
 def describe_blockers(cause: Cause) -> str:
@@ -212,13 +215,11 @@ def describe_blockers(cause: Cause) -> str:
     return _listed([f"{each}{last_copy * isinstance(each, ChunksLost | SourceChanged)}" for each in cause.blockers])
 
 
-def _describe_loss(loss: Loss, down: Container[str]) -> str:
-    failure, words = loss.failure, str(loss.failure)
+def _in_hindsight(failure: Failure, down: Container[str]) -> str:
+    """A loss outlasts its failure, and must then not sound like a blocker."""
     if isinstance(failure, SiteDown) and failure.site not in down:
-        words = f"site {failure.site} was down"
-    elif isinstance(failure, DiskFull):
-        words = f"site {failure.site} ran out of room"
-    return f"it shares the reserve with the repair of {loss.through}, for which {words}" if loss.through else words
+        return f"site {failure.site} was down"
+    return f"site {failure.site} ran out of room" if isinstance(failure, DiskFull) else str(failure)
 
 
 def _place(link: tuple[str, str] | None, site: str | None) -> str:

@@ -89,17 +89,16 @@ def test_a_failure_upstream_is_not_the_loss_of_a_destination_whose_chunks_have_p
     assert not [each for each in failures(stage, view, "c") if isinstance(each, causes.LinkFailed)]
 
 
-def test_a_promise_whose_reserve_went_to_a_repair_is_told_whose_and_for_what() -> None:
+def test_a_promise_whose_reserve_went_to_a_repair_is_at_risk_and_has_lost_nothing() -> None:
     stage = Stage("a-b a-c c-b")
     stage.declare("a-c", 0)
     bystander, hit = stage.promise("c", "b", 750, 120), stage.promise("a", "b", 180, 120)
     stage.declare("a-c", None)
     stage.declare("a-b", 0, failure=True)
     assert stage.states(bystander) == {"b": "at_risk"}
-    (loss,) = cause(stage, bystander, "b").losses
-    assert loss.relied_on
-    assert (loss.through, loss.relied_on.link) == (hit.id, ("c", "b"))
-    assert loss.failure == causes.LinkFailed(("a", "b"), 0, measured=False)
+    assert stage.view(bystander).destinations[0].detail == "link c-b is booked into its reserve for repairs"
+    assert not failures(stage, bystander, "b")
+    assert failures(stage, hit, "b") == [causes.LinkFailed(("a", "b"), 0, measured=False)]
 
 
 @pytest.mark.parametrize("leaderless", [False, True])

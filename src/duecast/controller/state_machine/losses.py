@@ -5,8 +5,8 @@ through the plan. So the plan must be looked at as it stood, before a repair rep
 to know nothing of causes. There are three occasions:
 
 1. A site reports that chunks are gone. Whoever was to get those chunks from there has lost them.
-2. Bookings no longer fit. If a failure has lowered their link, it took them. If the link is healthy, the repair of
-   another promise has reached into its reserve, and the failure behind that repair is recorded as an indirect loss.
+2. Bookings no longer fit. If a failure has lowered their link, it took them. If the link is healthy, some repair has
+   reached into its reserve. That takes slack and no booking, so it is nobody's loss.
 3. Bookings are overdue, although the sender holds the chunks. A failure at either end or on the link took them, if one
    is known. Otherwise that is a delay, and no failure is looked for anywhere else.
 
@@ -35,6 +35,7 @@ from duecast.model.causes import (
     NotLanded,
     Overdue,
     Reliance,
+    SiteDown,
 )
 from duecast.model.chunks import Chunks, span
 from duecast.planner.kernel import Ints
@@ -47,8 +48,8 @@ MAX_LOSSES = 4
 MAX_SWEEPS = 2
 """The most times that overdue bookings are looked for before one repair, if new rounds keep beginning meanwhile."""
 
-Strained: TypeAlias = dict[str, frozenset[int]]
-"""For each damaged promise, the destinations whose plan needs the reserve or a site that is down."""
+Strained: TypeAlias = dict[str, dict[int, Reliance | None]]
+"""For each damaged promise, the destinations whose plan needs a site that is down or the reserve, and where it does."""
 
 
 class ReachRecord(Struct, frozen=True):
@@ -139,21 +140,11 @@ class Losses:
     def after_repair(self) -> Generator[None, None, Strained]:
         """Finds who is still in danger, and whose slack the repair has taken. Yields after each promise."""
         found: Strained = {}
-        repairs: dict[tuple[int, int], Loss] = {}
-        bystanders = []
         for promise in self._active(find_damaged(self._planner)):
-            bookings, routes = self._strained(promise), _Routes(self._planner, promise)
-            found[promise.id] = frozenset(routes.reliant_on_bookings(bookings))
-            causes = (standing.cause for standing in self._requests[promise.id].standings.values())
-            if direct := [loss for cause in causes for loss in cause.losses if not loss.through]:
-                latest = replace(max(direct, key=lambda loss: loss.since_s), through=promise.id, relied_on=None)
-                repairs |= {(link, round_): latest for link, round_, _, _ in bookings.tolist()}
-            else:
-                bystanders.append(promise)
-            yield
-        for promise in self._active(bystanders if repairs else ()):
-            self._blame(promise, self._strained(promise), lambda *cell: repairs.get(cell))
-            self._hurt.discard(promise.id)
+            sites = found.setdefault(promise.id, {})
+            for loss, reliance, reliant in self._trace(promise, _rows(self._strained(promise)), self._took_capacity):
+                for site in reliant:
+                    sites[site] = sites.get(site) or (None if loss and isinstance(loss.failure, SiteDown) else reliance)
             yield
         return found
 
@@ -241,8 +232,7 @@ class Losses:
     # Finding the destinations.
 
     def _blame(self, promise: Promise, bookings: Ints, culprit: Callable[[int, int], Loss | None]) -> None:
-        rows = [(link, round_, span(first, end)) for link, round_, first, end in bookings.tolist()]
-        for loss, reliance, sites in self._trace(promise, rows, culprit) if rows else ():
+        for loss, reliance, sites in self._trace(promise, _rows(bookings), culprit):
             if loss:
                 self._add(self._requests[promise.id], sites, replace(loss, relied_on=reliance))
 
@@ -250,6 +240,8 @@ class Losses:
         self, promise: Promise, rows: list[tuple[int, int, Chunks]], culprit: Callable[[int, int], Loss | None]
     ) -> Iterator[tuple[Loss | None, Reliance, set[int]]]:
         """Groups rows of (link, round, chunks) by link and culprit, each group with the destinations that need it."""
+        if not rows:
+            return
         groups: dict[tuple[int, Loss | None], _Taken] = {}
         for link, round_, chunks in rows:
             taken = groups.setdefault((link, culprit(link, round_)), _Taken(round_))
@@ -292,12 +284,16 @@ class Losses:
             self._outbox.save("request", record.id, record)
 
 
+def _rows(bookings: Ints) -> list[tuple[int, int, Chunks]]:
+    return [(link, round_, span(first, end)) for link, round_, first, end in bookings.tolist()]
+
+
 def _with_loss(cause: Cause, loss: Loss) -> Cause:
     """A later report of the same failure, or of a new rate of the same link, replaces the earlier one."""
     earlier = [each for each in cause.losses if _identity(each.failure) != _identity(loss.failure)]
     if cause.losses and replace(cause.losses[0], relied_on=None) == replace(loss, relied_on=None):
         return replace(cause, delay=None)  # the usual case while a failure lasts, which then costs no write
-    return Cause((loss, *earlier)[:MAX_LOSSES], None, cause.blockers)
+    return replace(cause, losses=(loss, *earlier)[:MAX_LOSSES], delay=None)
 
 
 def _identity(failure: Failure) -> object:
@@ -324,9 +320,3 @@ class _Routes:
                 lacking[site] = lacking.get(site, 0) | chunks
                 pending += [(head, chunks & routed) for head, routed in self._onward[site]]
         return lacking.keys() & self._served
-
-    def reliant_on_bookings(self, bookings: Ints) -> set[int]:
-        arriving: defaultdict[int, Chunks] = defaultdict(int)
-        for link, _, first, end in bookings.tolist():
-            arriving[self._heads[link]] |= span(first, end)
-        return {each for site, chunks in arriving.items() for each in self.reliant_on(site, chunks)}

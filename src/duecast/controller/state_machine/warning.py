@@ -51,6 +51,7 @@ from duecast.model.causes import (
     LinkFailed,
     Loss,
     MoverRestarted,
+    Reliance,
     RemovedFromClusterFile,
     SiteDown,
     SourceChanged,
@@ -183,10 +184,10 @@ class Warnings:
         for id_ in sorted({*damaged, *strained, *(stranded if planner.down else ()), *self.troubled}):
             if promise := planner.promises.get(id_):
                 record = self._requests[id_]
-                alert, before = record.alert, dict(record.standings)
+                alert, before, strains = record.alert, dict(record.standings), strained.get(id_, {})
                 for site in sorted(promise.destinations):
-                    input_ = self._assess(record, promise, site, site in strained.get(id_, ()), now_s)
-                    self._step(record, site, input_, now_s, blockers)
+                    input_ = self._assess(record, promise, site, site in strains, now_s)
+                    self._step(record, site, input_, now_s, blockers, strains.get(site))
                 self._tell_request(record, before, now_s, was_damaged=id_ in damaged and not alert)
                 if record.standings != before:
                     self._save(record)
@@ -214,7 +215,7 @@ class Warnings:
 
     def landed(self, record: RequestRecord, name: str, at_s: float, now_s: float) -> None:
         """Makes the destination complete. A late one keeps its cause. The caller saves the record."""
-        late_s, cause = at_s - record.due_s, replace(record.standing(name).cause, blockers=())
+        late_s, cause = at_s - record.due_s, replace(record.standing(name).cause, blockers=(), in_reserve=None)
         state, kind = TRANSITIONS[record.standing(name).state][Input.LANDED_LATE if late_s > 0 else Input.LANDED]
         record.completed_s[name] = at_s
         record.standings.pop(name, None)
@@ -260,12 +261,21 @@ class Warnings:
             return Input.SUSPENDED
         return Input.LAST_ROUND if last_round else Input.STRAINED if strained else Input.PLANNED
 
-    def _step(self, record: RequestRecord, site: int, input_: Input, now_s: float, blockers: "_Blockers") -> None:
+    def _step(
+        self,
+        record: RequestRecord,
+        site: int,
+        input_: Input,
+        now_s: float,
+        blockers: "_Blockers",
+        in_reserve: Reliance | None = None,
+    ) -> None:
         name, promise = self._names[site], self._planner.promises[record.id]
         before = record.standing(name)
         state, kind = TRANSITIONS[before.state][input_]
         may_be_blocked = state == "will_miss" or input_ is Input.SUSPENDED
         cause = replace(before.cause, blockers=blockers.of(record, site) if may_be_blocked else ())
+        cause = replace(cause, in_reserve=in_reserve if state == "at_risk" else None)
         excused = state == "will_miss" and bool(cause.losses)
         newly_blocked = bool(cause.blockers) and cause.blockers != before.cause.blockers
         if kind == "will_miss" or (state == "will_miss" and (newly_blocked or excused > before.excused)):
