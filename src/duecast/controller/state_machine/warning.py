@@ -308,7 +308,8 @@ class Warnings:
             self._outbox.tell(now_s, "at_risk", in_words(self._planner, cause), request=record.id, cause=cause)
         elif not record.alert and (was_at_risk or was_damaged):
             cause = max(was_at_risk or [each.cause for each in before.values()], key=_recency, default=Cause())
-            detail = f"has a whole plan again, after: {in_words(self._planner, cause)}"
+            cause = Cause(cause.losses, cause.delay)
+            detail = "has a whole plan again" + f", after: {in_words(self._planner, cause)}" * (cause != Cause())
             self._outbox.tell(now_s, "repaired", detail, request=record.id, cause=cause)
 
     def _save(self, record: RequestRecord) -> None:
