@@ -7,6 +7,8 @@ from typing import Any, NamedTuple
 from msgspec.structs import replace
 
 from duecast.controller.state_machine import Core, Output
+from duecast.model.causes import Cause, Loss, SiteDown
+from duecast.model.events import Event
 from duecast.model.orders import Inventory, Orders
 from duecast.mover.core.instructions import LastCall
 from duecast.mover.core.state import MoverCore
@@ -74,9 +76,17 @@ def _never_warn(real: Method, core: Core, now_s: float) -> Any:
     )
 
 
+def _blame_the_destination(out: Output) -> Output:
+    def guessed(event: Event) -> Event:
+        return replace(event, cause=Cause((Loss(SiteDown(event.site or ""), event.at_s),)))
+
+    return out._replace(events=[guessed(each) if each.kind == "will_miss" else each for each in out.events])
+
+
 _KEYS = count()
 
 BUGS = {
+    "a cause is guessed": _output(_blame_the_destination, "a warning names only real failures"),
     "a yes is not saved": _unsaved("request/", "an answer survives a failover"),
     "a declared loss is not saved": _unsaved("link/", "a declared rate binds"),
     "a declared loss is not ordered": _orders(

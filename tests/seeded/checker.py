@@ -150,6 +150,7 @@ class Checker:
         elif event.kind == "will_miss":
             self._warned[about] = event.detail
             self.require(self.outages.all, "no warning without a fault", (about, event.detail))
+            self._check_cause(event)
         elif event.kind == "site_trouble":
             self.require(event.detail not in self._troubles_told, "a trouble is told once", event)
             self._troubles_told.add(event.detail)
@@ -161,6 +162,15 @@ class Checker:
             self._completed[about] = at_s
         elif event.kind == "replica_removed":
             self._granted_s[site, event.detail].append(at_s)
+
+    def _check_cause(self, event: Event) -> None:
+        """Every failure that a warning names has happened there. A link seems to fail when an end of it does."""
+        assert event.cause
+        self._world.counts["warned of a loss" if event.cause.losses else "warned of no known failure"] += 1
+        for failure in (*(loss.failure for loss in event.cause.losses), *event.cause.blockers):
+            places = set(getattr(failure, "link", None) or [getattr(failure, "site", CONTROL)])
+            struck = any(places.issuperset(each.place) for each in self.outages.all)
+            self.require(struck, "a warning names only real failures", (event.request, event.site, failure))
 
     # Promise 2: complete means complete. And nothing is lost, or sent twice.
 
