@@ -5,7 +5,7 @@ over this state, in modules of their own.
 """
 
 import logging
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass, field, replace
@@ -32,15 +32,14 @@ from duecast.planner.timetable.plans import (
     LINK,
     NO_PLAN,
     ROUND,
-    SITE,
     STEPS_PER_ROUND,
-    TASK,
     Holdings,
     Plan,
     Promise,
     Task,
     after_arrival,
     booked_chunk_bytes,
+    chunks_of,
     in_order,
 )
 from duecast.planner.timetable.reconcile import Sifted, sift
@@ -51,6 +50,7 @@ from duecast.planner.validation import (
     capacity_problem,
     delivery_problem,
     landing_problem,
+    sending_problem,
     site_time_problem,
     space_problem,
 )
@@ -204,6 +204,9 @@ class Planner:
             delivery_problem(self.backbone.graph, promise, self.holdings[dataset.id])
             or capacity_problem(window, before, promise.plan, shared)
             or landing_problem(self.backbone.graph, promise, before, partial(self.landing_shares, dataset))
+            or sending_problem(
+                self.backbone.graph, window.first, before, promise.plan, partial(self._unbooked_senders, promise)
+            )
             or site_time_problem(self.site_time, window.first, before, promise.plan, shared)
             or space_problem(self._drafts[0].room, self.disks.room())
         )
@@ -305,32 +308,49 @@ class Planner:
         """The time that a destination needs for the dataset once every chunk is there."""
         return self.site_time.to_land(site, dataset, replica=dataset.id in self.landed[site])
 
+    def sending_shares(self, dataset: Dataset, site: int, links: int = 1) -> int:
+        """The time that a site needs to send the dataset. One that has the tree opens every file, for each link."""
+        return self.site_time.to_send(site, dataset.files * links if dataset.id in self.landed[site] else 0)
+
     def serve(self, promise: Promise, wanted: frozenset[int], *, later: bool = False) -> frozenset[int]:
         """Have the plan serve these destinations, and book their landings. The chunks are for `book`.
 
         Returns those that have no time to land, and then the draft must be dropped. With `later`, landings that are
         booked already move to a later time if there is one.
         """
-        before = promise.plan
-        work, busy = before.work, set[int]()
-        self.set_plan(promise, Plan(before.bookings, wanted, work))
+        before, busy = promise.plan, set[int]()
+        self.set_plan(promise, before.rerouted(before.bookings, wanted))
+        landings: defaultdict[Promise, dict[int, Ints]] = defaultdict(dict)
         for site in sorted(wanted & self.site_time.limited):
             needed, booked = self.landing_shares(promise.dataset, site), before.landings.get(site)
-            stands = site in before.served or (booked is not None and booked.shares >= needed)
-            if stands and not (later and booked):
-                continue
-            rows = None if later else self._landing_to_share(promise, site, needed)
-            if rows is None:
-                first_step = self.first_round * STEPS_PER_ROUND
-                own = self._plans[promise.dataset.id].alone_in(before.work_at(site, Task.LAND))
-                rows = self.site_time.place(site, Task.LAND, needed, first_step, promise.end_step, instead_of=own)
-            if rows is None or (stands and booked and rows[:, FIRST_STEP].min(initial=NEVER) <= booked.first_step):
-                busy |= set() if stands else {site}
+            if site in before.served or (booked and booked.shares >= needed):
+                rows = self._place_landing([promise], site, needed) if later and booked else None
+                if booked and rows is not None and rows[:, FIRST_STEP].min(initial=NEVER) > booked.first_step:
+                    landings[promise][site] = rows
+            elif not later and (rows := self._landing_to_share(promise, site, needed)) is not None:
+                landings[promise][site] = rows
             else:
-                work = np.concatenate([work[(work[:, SITE] != site) | (work[:, TASK] != Task.LAND)], rows])
-        if work is not before.work:
-            self.set_plan(promise, Plan(before.bookings, wanted, work))
+                group = [promise, *([] if later else self._landing_later(promise, site))]
+                if (rows := self._place_landing(group, site, needed)) is None:
+                    busy.add(site)
+                    continue
+                for each in group:
+                    landings[each][site] = rows
+        for each, rows_by_site in landings.items():
+            self.set_plan(each, each.plan.with_landings(rows_by_site))
         return frozenset(busy)
+
+    def _place_landing(self, group: list[Promise], site: int, needed: int) -> Ints | None:
+        """One landing for all these promises, instead of those that they have. The first is due first."""
+        freed = self._plans[group[0].dataset.id].only_in([each.plan.work_at(site, Task.LAND) for each in group])
+        first_step = self.first_round * STEPS_PER_ROUND
+        return self.site_time.place(site, Task.LAND, needed, first_step, group[0].end_step, instead_of=freed)
+
+    def _landing_later(self, promise: Promise, site: int) -> list[Promise]:
+        """The siblings that can do without their own landing at the site, since this promise's will come before it."""
+        siblings, first_step = self.siblings(promise), self.first_round * STEPS_PER_ROUND
+        landings = ((each, each.plan.landings.get(site)) for each in siblings if len(siblings) <= MAX_SIBLINGS)
+        return [each for each, it in landings if it and first_step < it.first_step and promise.end_step < it.end_step]
 
     def _landing_to_share(self, promise: Promise, site: int, needed: int) -> Ints | None:
         """One landing completes every request for the dataset, so one that is booked early enough will do."""
@@ -346,15 +366,15 @@ class Planner:
         """Book the time of the sources and relays that these bookings bring into the plan."""
         plan, dataset, graph = promise.plan, promise.dataset, self.backbone.graph
         last_rounds = dict(zip(graph.tail[bookings[:, LINK]].tolist(), bookings[:, ROUND].tolist(), strict=True))
-        parts = [plan.work]
-        for site in sorted((last_rounds.keys() & self.site_time.limited) - set(plan.work[:, SITE].tolist())):
+        parts, links_out = [plan.work], Counter(self.backbone.tails[link] for link in plan.routes)
+        for site in sorted(last_rounds.keys() & self._unbooked_senders(promise)):
             first, end = self.first_round * STEPS_PER_ROUND, (last_rounds[site] + 1) * STEPS_PER_ROUND
             if end <= first:
                 continue
             shared = (each.plan.work_at(site, Task.SEND) for each in self.siblings(promise)[-MAX_SIBLINGS:])
             rows = next((each for each in shared if len(each) and each[:, END_STEP].max() <= end), None)
             if rows is None:
-                needed = self.site_time.to_send(site, dataset, dataset.id in self.landed[site])
+                needed = self.sending_shares(dataset, site, links_out[site])
                 rows = self.site_time.place(site, Task.SEND, needed, first, end)
             if rows is None:
                 return False
@@ -362,6 +382,15 @@ class Planner:
         if len(parts) > 1:
             self.set_plan(promise, Plan(plan.bookings, plan.served, np.concatenate(parts)))
         return True
+
+    def _unbooked_senders(self, promise: Promise) -> set[int]:
+        """The sites that would need time booked in order to send. A landing pays for passing on what arrives."""
+        plan, dataset = promise.plan, promise.dataset
+        senders = self.site_time.limited.intersection(self.backbone.tails[link] for link in plan.routes)
+        paid = {
+            site for site, task, *_ in plan.work.tolist() if task == Task.SEND or dataset.id not in self.landed[site]
+        }
+        return {site for site in senders - paid if self.sending_shares(dataset, site)}
 
     # Booking links.
 
@@ -380,8 +409,16 @@ class Planner:
                     return False
                 chunks = lacking
             together = 0 < len(siblings) <= MAX_SIBLINGS and chunks and self._book_together(promise, chunks, router)
-            draft.kept = together or self._book_alone(promise, chunks, router)
+            booked = together or self._book_alone(promise, chunks, router)
+            draft.kept = booked and (
+                len(siblings) > MAX_SIBLINGS or all(self._catch_up(each, router) for each in siblings)
+            )
             return draft.kept
+
+    def _catch_up(self, promise: Promise, router: Router) -> bool:
+        """A promise that has been given a sibling's earlier landing needs its chunks there earlier too."""
+        late = chunks_of(promise.plan.bookings[self.too_late(promise, promise.plan.bookings)])
+        return not late or self.book(promise, self.unbook(promise, late), router)
 
     def _book_alone(self, promise: Promise, chunks: Chunks, router: Router) -> bool:
         found = router.route(self._demand([promise], chunks, self.holdings[promise.dataset.id]))

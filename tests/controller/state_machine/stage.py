@@ -41,6 +41,8 @@ class Stage:
         self.held: dict[str, dict[str, Holding]] = {name: {} for name in self.names}
         self.free_bytes = dict.fromkeys(self.names, 10**12)
         self.boots = dict.fromkeys(self.names, "")
+        self.reports: dict[str, dict[str, Any]] = {}
+        """Further fields of every inventory of a site."""
         self.silent: set[str] = set()
         self.checking: set[str] = set()
         """Sites that have not yet made sure of their replicas."""
@@ -58,6 +60,7 @@ class Stage:
         for duty in self.orders[site].duties if site in self.orders and site not in self.checking else ():
             if (holding := held.get(duty.dataset.id)) and holding.landed:
                 held[duty.dataset.id] = replace(holding, checked_for=tuple(dict(duty.promises)))
+        extra = self.reports.get(site, {}) | extra
         assert self.core.report(
             Inventory(site, self.boots[site], number, True, held, free_bytes, self.now_s, obeying, **extra), self.now_s
         )

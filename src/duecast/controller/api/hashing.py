@@ -27,7 +27,9 @@ async def publish(leadership: Leadership, call: Call) -> bytes | None:
     site = publication.site
 
     async def work() -> bytes:
-        await leadership.scheduler.ask(call.token.name, lambda core, _: core.check_room_to_publish(call.token.tenant))
+        await leadership.scheduler.ask(
+            call.token.name, lambda core, _: core.check_room_to_publish(call.token.tenant, site)
+        )
         dataset = await _ask_site(leadership, call, site, "/v1/publish", publication, Dataset)
 
         def enter(core: Core, now_s: float) -> DatasetView | None:

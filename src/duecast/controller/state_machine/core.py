@@ -18,6 +18,7 @@ from duecast.controller.state_machine.order_book import OrderBook
 from duecast.controller.state_machine.records import FORMAT, Changes, ClusterRecord, Outbox, RequestRecord, read_format
 from duecast.controller.state_machine.replanning import Replanner
 from duecast.controller.state_machine.requests import Requests, age_rank
+from duecast.controller.state_machine.shortages import check_space_to_publish
 from duecast.controller.state_machine.sites import Sites
 from duecast.controller.state_machine.tasks import WAIT, Task, run_inline, steps_inline
 from duecast.controller.state_machine.terms import check_source, deadline_in, destinations_in
@@ -351,9 +352,11 @@ class Core:
         self._links.check_confirmations(now_s)
         return self._links.awaits_confirmation(links_of(self.planner, change))
 
-    def check_room_to_publish(self, tenant: str) -> None:
+    def check_room_to_publish(self, tenant: str, site: str | None = None) -> None:
         """Ask before a mover hashes anything, since it keeps a record of all that it has hashed."""
         self._catalogue.check_room(tenant)
+        if site is not None:
+            check_space_to_publish(self.planner, self._number[site])
 
     def dataset(self, name_or_id: str, tenant: str = "default") -> api.DatasetView:
         return self._catalogue.view(self._catalogue.find(name_or_id, tenant, of_anyone=True), tenant)

@@ -120,6 +120,10 @@ class OrderBook:
         for site in self._sites_of.get(self.withheld.pop(request, ""), ()):
             self.renew(site, at_once=True)
 
+    def unbooked_sites(self, dataset: str) -> set[int]:
+        """The destinations that have been told that no promise of the dataset is booked for them any more."""
+        return {site for site in self._sites_of.get(dataset, ()) if not self._duties[site][dataset].booked}
+
     def dismiss(self, dataset: str) -> None:
         for site in self._sites_of.pop(dataset, ()):
             del self._duties[site][dataset]

@@ -23,6 +23,7 @@ from duecast.controller.state_machine.unacknowledged import Unacknowledged
 from duecast.controller.state_machine.warning import Warnings
 from duecast.model.api import Refusal, RequestState
 from duecast.model.causes import ClusterFileChanged, Failure, RemovedFromClusterFile
+from duecast.model.dataset import Dataset
 from duecast.model.fair_share import FairShare
 from duecast.model.orders import Duty, Holding
 from duecast.model.units import format_duration
@@ -250,12 +251,16 @@ class Requests:
     def _owe(self, record: RequestRecord, site: str, copies: int) -> None:
         """The request is owed one copy more at this site, or one less."""
         self.owed_bytes[record.caller.tenant] += copies * record.dataset.size_bytes
-        waiting = (
-            each
-            for each in self.active[record.dataset.id]
-            if site in each.destinations and site not in each.completed_s
-        )
-        self._orders.assign(self._number[site], Duty(record.dataset, tuple((each.id, each.due_s) for each in waiting)))
+        self._assign(record.dataset, self._number[site])
+
+    def _assign(self, dataset: Dataset, site: int) -> None:
+        """Tell the site of every request that waits for the dataset there."""
+        name, promises = self._planner.backbone.names[site], self._planner.promises
+        waiting = [
+            each for each in self.active[dataset.id] if name in each.destinations and name not in each.completed_s
+        ]
+        booked = not waiting or any(site in promises[each.id].plan.served for each in waiting)
+        self._orders.assign(site, Duty(dataset, tuple((each.id, each.due_s) for each in waiting), booked))
 
     def publish_plan(self, promise: Promise, *, save: bool = True) -> None:
         """Its plan is new: save it, and have the orders follow."""
@@ -264,6 +269,8 @@ class Requests:
             self._outbox.save("plan", promise.id, plan_record(promise, backbone, self._planner.settings.round_s))
         self._orders.pin(promise.dataset, (backbone.heads[link] for link in promise.plan.routes))
         self._orders.list_bookings(promise)
+        for site in promise.given_up | (self._orders.unbooked_sites(promise.dataset.id) & promise.destinations):
+            self._assign(promise.dataset, site)
 
     def landed(self, dataset: str, site: str, holding: Holding, now_s: float) -> None:
         """A replica that is older than a request may have been deleted or edited, so only the mover's word counts."""

@@ -1,11 +1,16 @@
 """The words for a no that a site causes: which site, which of its resources, and by how much."""
 
 from duecast.model.dataset import Dataset
+from duecast.model.errors import Conflict
+from duecast.model.resources import DATASET_INODES, Footprint
 from duecast.model.units import format_duration, format_size, format_time
 from duecast.planner.admission.cuts import narrow_cuts
 from duecast.planner.state import Planner
 from duecast.planner.timetable.disks import BYTES, INODES
 from duecast.planner.timetable.plans import STEPS_PER_ROUND, Promise
+
+MAX_UNREPORTED_PUBLISHES = 16
+"""So many may be under way at a site before its free space shows any of them."""
 
 
 def lacks_space(planner: Planner, dataset: Dataset, site: int) -> str | None:
@@ -21,6 +26,17 @@ def lacks_space(planner: Planner, dataset: Dataset, site: int) -> str | None:
     if needed.inodes > room[INODES]:
         return f"site {name} has room for {room[INODES]:,} more files (inodes), and this needs {needed.inodes:,}"
     return None
+
+
+def check_space_to_publish(planner: Planner, site: int) -> None:
+    """A mover keeps a listing and a manifest for all that it publishes, which must not take what promises count on."""
+    room, free = planner.disks.room()[site].tolist(), planner.disks.free[site]
+    needed = Footprint(0, MAX_UNREPORTED_PUBLISHES * DATASET_INODES).on(planner.disks.block_bytes[site])
+    if room != list(free) and (room[BYTES] < needed.size_bytes or room[INODES] < needed.inodes):
+        name = planner.backbone.names[site]
+        raise Conflict(
+            f"site {name} needs what is left of its store for promised copies; publish once they have landed"
+        )
 
 
 def lacks_time(planner: Planner, promise: Promise, deadline_s: float) -> str | None:
@@ -51,7 +67,7 @@ def lacks_time(planner: Planner, promise: Promise, deadline_s: float) -> str | N
         return f"no plan was found: {landing(slowest)}, which leaves too little time to send it"
     end_step = promise.end_round * STEPS_PER_ROUND
     for site in sorted(site for site, held in planner.holdings[dataset.id].items() if held):
-        shares = site_time.to_send(site, dataset, dataset.id in planner.landed[site])
+        shares = planner.sending_shares(dataset, site)
         if shares > site_time.free_for(site, shares, first_step, end_step):
             return shortage(site, shares, end_step, "read and send the files")
     if busy_relays := site_time.too_busy_to_relay(first_step, end_step).nonzero()[0].tolist():

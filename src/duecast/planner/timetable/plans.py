@@ -73,6 +73,13 @@ class Plan:
         """The plan with other bookings, and the same work."""
         return Plan(bookings, self.served if served is None else served, self.work)
 
+    def with_landings(self, landings: Mapping[int, Ints]) -> "Plan":
+        """The plan with other rows of work for the landings at these sites."""
+        kept = [site not in landings or task != Task.LAND for site, task in self.work[:, : TASK + 1].tolist()]
+        return Plan(
+            self.bookings, self.served, np.concatenate([self.work[np.array(kept, np.bool_)], *landings.values()])
+        )
+
     def work_at(self, site: int, task: Task) -> Ints:
         rows: Ints = self.work[(self.work[:, SITE] == site) & (self.work[:, TASK] == task)]
         return rows

@@ -65,7 +65,7 @@ class DatasetPlans:
         rows = [(*cell, *run) for cell, counts in sorted(self._cells.items()) for run in runs(reduce(or_, counts))]
         return in_order([np.array(rows, np.int64).reshape(-1, 4)])
 
-    def alone_in(self, work: Ints) -> Ints:
-        """Those rows of one plan's work that no other plan has."""
-        rows: Ints = work[np.array([self._work[tuple(row)] <= 1 for row in work.tolist()], np.bool_)]
-        return rows
+    def only_in(self, parts: list[Ints]) -> Ints:
+        """The rows of work in these parts of plans that no further plan has, each once."""
+        counts = Counter(tuple(row) for work in parts for row in work.tolist())
+        return np.array([row for row, count in counts.items() if self._work[row] <= count], np.int64).reshape(-1, 5)

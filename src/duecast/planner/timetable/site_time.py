@@ -63,8 +63,9 @@ class SiteTime:
             return 0
         return self._shares(self._sites[site].landing_s(dataset, self.speeds[site], replica=replica))
 
-    def to_send(self, site: int, dataset: Dataset, from_tree: bool) -> int:
-        return self._shares(self.speeds[site].sending_s(dataset.files if from_tree else 0))
+    def to_send(self, site: int, files: int) -> int:
+        """The shares that a site needs to serve one dataset, if it must open so many files."""
+        return self._shares(self.speeds[site].sending_s(files))
 
     def _shares(self, duration_s: float) -> int:
         return math.ceil(min(MAX_SHARES, duration_s / self.step_s * WHOLE_STEP))
