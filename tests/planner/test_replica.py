@@ -1,7 +1,7 @@
 from duecast.planner.replica import SHARED, Feed, Replica, difference
 from tests.controller.state_machine.stage import CALLER, Stage
 
-BY_KEY = {"promises", "holdings", "landed", "timetable", "site_time", "disks", "_plans"}
+BY_KEY = {"promises", "holdings", "landed", "timetable", "site_time", "disks", "plans"}
 FROM_THE_START = {"topology", "settings", "backbone", "now_s", "now_round", "first_round"}
 OWN = {"changed", "touched", "rejected_plans", "_drafts", "_sandboxed"}
 

@@ -5,7 +5,7 @@ over this state, in modules of their own.
 """
 
 import logging
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass, field, replace
@@ -24,28 +24,20 @@ from duecast.planner.budget import Budget
 from duecast.planner.graph.backbone import Backbone
 from duecast.planner.kernel import Bools, Ints
 from duecast.planner.routing.prices import Prices, current_prices
-from duecast.planner.routing.router import Demand, Router
+from duecast.planner.routing.router import Router
 from duecast.planner.timetable.disks import Disks
 from duecast.planner.timetable.plans import (
-    END_STEP,
-    FIRST_STEP,
-    LINK,
     NO_PLAN,
-    ROUND,
     STEPS_PER_ROUND,
-    Holdings,
     Plan,
     Promise,
     Task,
-    after_arrival,
     booked_chunk_bytes,
-    chunks_of,
-    in_order,
 )
 from duecast.planner.timetable.reconcile import Sifted, sift
 from duecast.planner.timetable.sharing import DatasetPlans
 from duecast.planner.timetable.site_time import SiteTime
-from duecast.planner.timetable.table import Limit, Timetable, Window, overbooked
+from duecast.planner.timetable.table import Limit, Timetable, Window
 from duecast.planner.validation import (
     capacity_problem,
     delivery_problem,
@@ -59,9 +51,6 @@ log = logging.getLogger(__name__)
 
 LEAD_ROUNDS = 0.25
 """Time for a new booking to be saved and ordered before its round begins."""
-MAX_SIBLINGS = 32
-"""The most promises of one dataset that a search routes together, or asks for a landing to share."""
-NEVER = 2**62
 DOWN_SITE_TOLL = 1000
 """A repair that may count on a site's return still avoids that site if it can."""
 
@@ -99,9 +88,9 @@ class Planner:
         self.landed: list[set[str]] = [set() for _ in self.backbone.names]
         """For each site, the datasets whose tree is in place there."""
         self.site_time = SiteTime(topology, settings)
-        self._plans: dict[str, DatasetPlans] = {}
+        self.plans: dict[str, DatasetPlans] = {}
         """For each dataset, the promises that have a plan in the timetable, those of open drafts included."""
-        self.disks = Disks(topology, self.backbone.heads, self._plans, self.holdings, self.landed)
+        self.disks = Disks(topology, self.backbone.heads, self.plans, self.holdings, self.landed)
         self.changed: dict[Promise, None] = {}
         """Promises whose plan has changed, in order, until the caller has saved them."""
         self.now_s = now_s
@@ -122,6 +111,11 @@ class Planner:
         )
         self.timetable.cover(self.now_round, self.first_round + 2 * self.settings.rounds)
         self.site_time.advance(self.now_round * STEPS_PER_ROUND)
+
+    @property
+    def first_step(self) -> int:
+        """The first step of a site's time that can still be booked."""
+        return self.first_round * STEPS_PER_ROUND
 
     def window(self, end_round: int, limit: Limit = Limit.BOOKABLE, delay: int = 0) -> Window:
         self.timetable.cover(self.now_round, end_round)
@@ -205,7 +199,7 @@ class Planner:
             or capacity_problem(window, before, promise.plan, shared)
             or landing_problem(self.backbone.graph, promise, before, partial(self.landing_shares, dataset))
             or sending_problem(
-                self.backbone.graph, window.first, before, promise.plan, partial(self._unbooked_senders, promise)
+                self.backbone.graph, window.first, before, promise.plan, partial(self.unbooked_senders, promise)
             )
             or site_time_problem(self.site_time, window.first, before, promise.plan, shared)
             or space_problem(self._drafts[0].room, self.disks.room())
@@ -217,16 +211,16 @@ class Planner:
 
     def _swap(self, promise: Promise, plan: Plan) -> None:
         dataset = promise.dataset
-        plans = self._plans.get(dataset.id) or DatasetPlans(dataset)
+        plans = self.plans.get(dataset.id) or DatasetPlans(dataset)
         if promise.plan is not NO_PLAN:
             self._add(dataset, *plans.leave(promise), -1)
         promise.plan = plan
         if plan is not NO_PLAN:
             self._add(dataset, *plans.enter(promise), 1)
         if plans.promises:
-            self._plans[dataset.id] = plans
+            self.plans[dataset.id] = plans
         else:
-            self._plans.pop(dataset.id, None)
+            self.plans.pop(dataset.id, None)
         self._note_change(promise)
 
     def _add(self, dataset: Dataset, bookings: Ints, work: Ints, sign: int) -> None:
@@ -287,7 +281,7 @@ class Planner:
 
     def siblings(self, promise: Promise) -> list[Promise]:
         """The other promises of the same dataset, with which it may share bookings."""
-        plans = self._plans.get(promise.dataset.id)
+        plans = self.plans.get(promise.dataset.id)
         return [each for each in plans.promises if each is not promise] if plans else []
 
     def sift(self, promise: Promise, bookings: Ints, wanted: frozenset[int], without: Chunks = 0) -> Sifted:
@@ -302,8 +296,6 @@ class Planner:
         self.set_plan(promise, promise.plan.rerouted(rest.bookings))
         return chunks
 
-    # Booking local work.
-
     def landing_shares(self, dataset: Dataset, site: int) -> int:
         """The time that a destination needs for the dataset once every chunk is there."""
         return self.site_time.to_land(site, dataset, replica=dataset.id in self.landed[site])
@@ -312,78 +304,7 @@ class Planner:
         """The time that a site needs to send the dataset. One that has the tree opens every file, for each link."""
         return self.site_time.to_send(site, dataset.files * links if dataset.id in self.landed[site] else 0)
 
-    def serve(self, promise: Promise, wanted: frozenset[int], *, later: bool = False) -> frozenset[int]:
-        """Have the plan serve these destinations, and book their landings. The chunks are for `book`.
-
-        Returns those that have no time to land, and then the draft must be dropped. With `later`, landings that are
-        booked already move to a later time if there is one.
-        """
-        before, busy = promise.plan, set[int]()
-        self.set_plan(promise, before.rerouted(before.bookings, wanted))
-        landings: defaultdict[Promise, dict[int, Ints]] = defaultdict(dict)
-        for site in sorted(wanted & self.site_time.limited):
-            needed, booked = self.landing_shares(promise.dataset, site), before.landings.get(site)
-            if site in before.served or (booked and booked.shares >= needed):
-                rows = self._place_landing([promise], site, needed) if later and booked else None
-                if booked and rows is not None and rows[:, FIRST_STEP].min(initial=NEVER) > booked.first_step:
-                    landings[promise][site] = rows
-            elif not later and (rows := self._landing_to_share(promise, site, needed)) is not None:
-                landings[promise][site] = rows
-            else:
-                group = [promise, *([] if later else self._landing_later(promise, site))]
-                if (rows := self._place_landing(group, site, needed)) is None:
-                    busy.add(site)
-                    continue
-                for each in group:
-                    landings[each][site] = rows
-        for each, rows_by_site in landings.items():
-            self.set_plan(each, each.plan.with_landings(rows_by_site))
-        return frozenset(busy)
-
-    def _place_landing(self, group: list[Promise], site: int, needed: int) -> Ints | None:
-        """One landing for all these promises, instead of those that they have. The first is due first."""
-        freed = self._plans[group[0].dataset.id].only_in([each.plan.work_at(site, Task.LAND) for each in group])
-        first_step = self.first_round * STEPS_PER_ROUND
-        return self.site_time.place(site, Task.LAND, needed, first_step, group[0].end_step, instead_of=freed)
-
-    def _landing_later(self, promise: Promise, site: int) -> list[Promise]:
-        """The siblings that can do without their own landing at the site, since this promise's will come before it."""
-        siblings, first_step = self.siblings(promise), self.first_round * STEPS_PER_ROUND
-        landings = ((each, each.plan.landings.get(site)) for each in siblings if len(siblings) <= MAX_SIBLINGS)
-        return [each for each, it in landings if it and first_step < it.first_step and promise.end_step < it.end_step]
-
-    def _landing_to_share(self, promise: Promise, site: int, needed: int) -> Ints | None:
-        """One landing completes every request for the dataset, so one that is booked early enough will do."""
-        for sibling in self.siblings(promise)[-MAX_SIBLINGS:]:
-            landing = sibling.plan.landings.get(site)
-            if landing and site in sibling.plan.served and landing.shares >= needed:
-                begun = landing.first_step < self.first_round * STEPS_PER_ROUND
-                if landing.end_step <= promise.end_step and not (begun and promise.dataset.id in self.landed[site]):
-                    return sibling.plan.work_at(site, Task.LAND)
-        return None
-
-    def _book_sending(self, promise: Promise, bookings: Ints) -> bool:
-        """Book the time of the sources and relays that these bookings bring into the plan."""
-        plan, dataset, graph = promise.plan, promise.dataset, self.backbone.graph
-        last_rounds = dict(zip(graph.tail[bookings[:, LINK]].tolist(), bookings[:, ROUND].tolist(), strict=True))
-        parts, links_out = [plan.work], Counter(self.backbone.tails[link] for link in plan.routes)
-        for site in sorted(last_rounds.keys() & self._unbooked_senders(promise)):
-            first, end = self.first_round * STEPS_PER_ROUND, (last_rounds[site] + 1) * STEPS_PER_ROUND
-            if end <= first:
-                continue
-            shared = (each.plan.work_at(site, Task.SEND) for each in self.siblings(promise)[-MAX_SIBLINGS:])
-            rows = next((each for each in shared if len(each) and each[:, END_STEP].max() <= end), None)
-            if rows is None:
-                needed = self.sending_shares(dataset, site, links_out[site])
-                rows = self.site_time.place(site, Task.SEND, needed, first, end)
-            if rows is None:
-                return False
-            parts.append(rows)
-        if len(parts) > 1:
-            self.set_plan(promise, Plan(plan.bookings, plan.served, np.concatenate(parts)))
-        return True
-
-    def _unbooked_senders(self, promise: Promise) -> set[int]:
+    def unbooked_senders(self, promise: Promise) -> set[int]:
         """The sites that would need time booked in order to send. A landing pays for passing on what arrives."""
         plan, dataset = promise.plan, promise.dataset
         senders = self.site_time.limited.intersection(self.backbone.tails[link] for link in plan.routes)
@@ -391,94 +312,6 @@ class Planner:
             site for site, task, *_ in plan.work.tolist() if task == Task.SEND or dataset.id not in self.landed[site]
         }
         return {site for site in senders - paid if self.sending_shares(dataset, site)}
-
-    # Booking links.
-
-    def book(self, promise: Promise, chunks: Chunks, router: Router) -> bool:
-        """Add bookings that bring these chunks to all the destinations that the plan serves, or change nothing.
-
-        Chunks that other promises of the dataset are booked to bring there in time cost nothing. The rest are routed
-        afresh for all those promises together, so that each crosses a link once; and failing that, for this one alone.
-        """
-        with self.draft() as draft:
-            siblings = self.siblings(promise)
-            if siblings:
-                shared = self._bookings_to_share(promise, router)
-                lacking = self._sift_among(promise, shared, chunks).lacking
-                if not self._extend(promise, shared, chunks & ~lacking):
-                    return False
-                chunks = lacking
-            together = 0 < len(siblings) <= MAX_SIBLINGS and chunks and self._book_together(promise, chunks, router)
-            booked = together or self._book_alone(promise, chunks, router)
-            draft.kept = booked and (
-                len(siblings) > MAX_SIBLINGS or all(self._catch_up(each, router) for each in siblings)
-            )
-            return draft.kept
-
-    def _catch_up(self, promise: Promise, router: Router) -> bool:
-        """A promise that has been given a sibling's earlier landing needs its chunks there earlier too."""
-        late = chunks_of(promise.plan.bookings[self.too_late(promise, promise.plan.bookings)])
-        return not late or self.book(promise, self.unbook(promise, late), router)
-
-    def _book_alone(self, promise: Promise, chunks: Chunks, router: Router) -> bool:
-        found = router.route(self._demand([promise], chunks, self.holdings[promise.dataset.id]))
-        return found is not None and self._append(promise, in_order(found))
-
-    def _book_together(self, promise: Promise, chunks: Chunks, router: Router) -> bool:
-        dataset, heads = promise.dataset, self.backbone.graph.head
-        sound = (each for each in self.siblings(promise) if each.plan.served and each.end_round > self.first_round)
-        others = [each for each in sound if not self.sift(each, each.plan.bookings, each.plan.served).lacking]
-        # What is under way cannot be booked again, so it stays, and the search starts from where that leads.
-        begun = self._bookings_to_share(promise, router)
-        begun = begun[begun[:, ROUND] < router.window.first]
-        for other in others:
-            begun = begun[~self.too_late(other, begun)]
-        begun = self.sift(promise, begun, frozenset(heads[begun[:, LINK]].tolist()), dataset.whole & ~chunks).bookings
-        with self.draft() as draft:
-            for other in others:
-                self.unbook(other, chunks)
-            holdings = after_arrival(self.holdings[dataset.id], self.backbone.heads, begun)
-            found = router.route(self._demand([promise, *others], chunks, holdings)) if others else None
-            if found is not None:
-                bookings = in_order([begun, *found])
-                draft.kept = all(self._extend(each, bookings, chunks) for each in (promise, *others))
-            return draft.kept
-
-    def _demand(self, promises: list[Promise], chunks: Chunks, holdings: Holdings) -> Demand:
-        arrival_rounds: dict[int, int] = {}
-        for promise in promises:
-            for site in promise.plan.served:
-                arrival_rounds[site] = min(promise.arrival_round(site), arrival_rounds.get(site, NEVER))
-        chunk_bytes = booked_chunk_bytes(promises[0].dataset, self.settings)
-        return Demand(chunks, chunk_bytes, frozenset(arrival_rounds), holdings, arrival_rounds)
-
-    def _bookings_to_share(self, promise: Promise, router: Router) -> Ints:
-        """The bookings of its dataset that are early enough for the promise, and that this search could have made."""
-        bookings = self._plans[promise.dataset.id].bookings()
-        unfit = self.too_late(promise, bookings) | overbooked(router.window._replace(first=self.now_round), bookings)
-        usable: Ints = bookings[
-            ~unfit & (bookings[:, ROUND] >= self.now_round) & (router.tolls[bookings[:, LINK]] < np.inf)
-        ]
-        return usable
-
-    def too_late(self, promise: Promise, bookings: Ints) -> Bools:
-        """Which of these bookings end after the promise's own must, or after a landing that it has booked begins."""
-        ends = np.full(len(self.backbone.names), promise.end_round)
-        for site in promise.plan.served.intersection(promise.plan.landings):
-            ends[site] = promise.arrival_round(site)
-        late: Bools = bookings[:, ROUND] >= ends[self.backbone.graph.head[bookings[:, LINK]]]
-        return late
-
-    def _sift_among(self, promise: Promise, bookings: Ints, chunks: Chunks) -> Sifted:
-        return self.sift(promise, bookings, promise.plan.served, without=promise.dataset.whole & ~chunks)
-
-    def _extend(self, promise: Promise, bookings: Ints, chunks: Chunks) -> bool:
-        """Add to the plan what it needs of these bookings, for these chunks."""
-        return self._append(promise, self._sift_among(promise, bookings, chunks).bookings)
-
-    def _append(self, promise: Promise, bookings: Ints) -> bool:
-        self.set_plan(promise, promise.plan.rerouted(in_order([promise.plan.bookings, bookings])))
-        return not self.site_time.limited or self._book_sending(promise, bookings)
 
     def router(
         self,
@@ -504,7 +337,7 @@ class Planner:
         """The links that its plan may not use: those into a relay with no room or time, or from a site that is down."""
         full = self.disks.too_small_to_relay(promise.dataset)
         if self.site_time.limited:
-            full |= self.site_time.too_busy_to_relay(self.first_round * STEPS_PER_ROUND, promise.end_step)
+            full |= self.site_time.too_busy_to_relay(self.first_step, promise.end_step)
         full[list(promise.destinations)] = False
         closed = full[self.backbone.graph.head]
         return closed if via_down_sites else closed | self._links_from_down_sites()

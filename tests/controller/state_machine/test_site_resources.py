@@ -216,6 +216,13 @@ def test_a_copy_that_is_under_way_on_a_full_link_is_shared() -> None:
     assert stage.submit(first.dataset, "c", 125).state == "active"
 
 
+def test_a_patient_request_is_not_tied_to_a_sibling_that_has_fallen_behind() -> None:
+    stage = slow("a-b", files_per_s=100)
+    first = stage.submit(stage.publish("a", 400, files=2000), "b", asap=True)
+    stage.wait(35)
+    assert stage.submit(first.dataset, "b", 9000).state == "active"
+
+
 @pytest.mark.parametrize("files", [0, 9000])
 def test_an_earlier_deadline_takes_the_later_one_along(files: int) -> None:
     stage = slow("a-b", files_per_s=100)

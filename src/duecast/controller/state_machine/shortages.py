@@ -1,10 +1,14 @@
 """The words for a no that a site causes: which site, which of its resources, and by how much."""
 
+import numpy as np
+
 from duecast.model.dataset import Dataset
 from duecast.model.errors import Conflict
 from duecast.model.resources import DATASET_INODES, Footprint
 from duecast.model.units import format_duration, format_size, format_time
 from duecast.planner.admission.cuts import narrow_cuts
+from duecast.planner.booking import serve
+from duecast.planner.graph.steiner import hops_from
 from duecast.planner.state import Planner
 from duecast.planner.timetable.disks import BYTES, INODES
 from duecast.planner.timetable.plans import STEPS_PER_ROUND, Promise
@@ -42,7 +46,7 @@ def check_space_to_publish(planner: Planner, site: int) -> None:
 def lacks_time(planner: Planner, promise: Promise, deadline_s: float) -> str | None:
     """Why the local work of some site is in the way of a promise that has no plan, if it seems to be."""
     site_time, dataset, by = planner.site_time, promise.dataset, format_time(deadline_s)
-    first_step, names = planner.first_round * STEPS_PER_ROUND, planner.backbone.names
+    first_step, names = planner.first_step, planner.backbone.names
 
     def shortage(site: int, shares: int, end_step: int, task: str) -> str:
         free_s, needed_s = (
@@ -58,19 +62,28 @@ def lacks_time(planner: Planner, promise: Promise, deadline_s: float) -> str | N
     if not site_time.limited:
         return None
     with planner.draft():
-        if busy := planner.serve(promise, promise.destinations):
+        if busy := serve(planner, promise, promise.destinations):
             return landing(min(busy))
         arrival_round, slowest = min((promise.arrival_round(site), site) for site in promise.destinations)
     if narrow_cuts(planner, promise, planner.window(promise.end_round), dataset.whole):
         return None
     if arrival_round < promise.end_round:
         return f"no plan was found: {landing(slowest)}, which leaves too little time to send it"
-    end_step = promise.end_round * STEPS_PER_ROUND
-    for site in sorted(site for site, held in planner.holdings[dataset.id].items() if held):
+    # A sender must be done a round earlier for each further hop.
+    backbone, holders = planner.backbone, sorted(planner.holdings[dataset.id])
+    hops = hops_from(backbone.graph, np.ones(planner.timetable.links), backbone.mask(holders))[
+        list(promise.destinations)
+    ]
+    end_step = (promise.end_round + 1 - max(1, int(hops.max()))) * STEPS_PER_ROUND
+    for site in holders:
         shares = planner.sending_shares(dataset, site)
         if shares > site_time.free_for(site, shares, first_step, end_step):
             return shortage(site, shares, end_step, "read and send the files")
-    if busy_relays := site_time.too_busy_to_relay(first_step, end_step).nonzero()[0].tolist():
+    if (
+        busy_relays := site_time.too_busy_to_relay(first_step, promise.end_round * STEPS_PER_ROUND)
+        .nonzero()[0]
+        .tolist()
+    ):
         return f"no plan was found, and site {names[busy_relays[0]]} has no time to relay anything more by {by}"
     return None
 

@@ -14,6 +14,7 @@ import numpy as np
 from duecast.planner.admission.cuts import Cut, CutProof, narrow_cuts, prove
 from duecast.planner.admission.policies import objection
 from duecast.planner.admission.reroute import book_rerouting
+from duecast.planner.booking import book, serve
 from duecast.planner.budget import Budget
 from duecast.planner.state import Planner
 from duecast.planner.timetable.plans import NO_PLAN, Plan, Promise
@@ -64,11 +65,11 @@ def admit(
 
 def _search(planner: Planner, promise: Promise, budget: Budget) -> Verdict:
     budget, whole = budget.part(ADMISSION_WORK * (1 - planner.prices().congestion) ** FADING), promise.dataset.whole
-    router, has_time = planner.router(promise, budget), not planner.serve(promise, promise.destinations)
+    router, has_time = planner.router(promise, budget), not serve(planner, promise, promise.destinations)
     routers = [router]
     if planner.siblings(promise):  # an offer may have moved their plans, which only a search like its own will do again
         routers.append(planner.router(promise, budget, polish=False))
-    if has_time and any(planner.book(promise, whole, each) for each in routers):
+    if has_time and any(book(planner, promise, whole, each) for each in routers):
         return Verdict(fits=True)
     cuts = narrow_cuts(planner, promise, planner.window(promise.end_round), whole)
     if proof := prove(planner, promise, cuts):
@@ -116,9 +117,9 @@ class _Trial:
         planner, promise, polish = self._planner, replace(promise, plan=NO_PLAN), self._polish
         router = planner.router(promise, self._budget, delay=self._delay, polish=polish and not self._budget.exhausted)
         with planner.draft():
-            if busy := planner.serve(promise, promise.destinations):
+            if busy := serve(planner, promise, promise.destinations):
                 return None, busy
-            return replace(promise) if planner.book(promise, promise.dataset.whole, router) else None, router.stranded
+            return replace(promise) if book(planner, promise, promise.dataset.whole, router) else None, router.stranded
 
     def earliest(self, promise: Promise, last_round: int, precision: float) -> Promise | None:
         """Doubles the step from the cuts' lower bound until a plan is found, then bisects while the budget lasts."""

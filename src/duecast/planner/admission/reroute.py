@@ -8,6 +8,7 @@ import numpy as np
 
 from duecast.model.chunks import Chunks
 from duecast.planner.admission.cuts import must_cross_bytes, narrow_cuts
+from duecast.planner.booking import book
 from duecast.planner.budget import Budget
 from duecast.planner.state import Planner
 from duecast.planner.timetable.plans import END, FIRST, LINK, ROUND, Promise, chunks_of
@@ -45,7 +46,7 @@ def book_rerouting(
                     router = planner.router(promise, budget, limit)
                     for links in contested:
                         router.avoid(links)
-                    if not planner.book(promise, chunks, router):
+                    if not book(planner, promise, chunks, router):
                         break
                     lacking = _book_again(planner, ripped_up, limit, budget)
                     attempt.kept = lacking is None
@@ -62,7 +63,7 @@ def _book_again(planner: Planner, ripped_up: dict[Promise, Chunks], limit: Limit
     """Earliest deadline first. Returns None if all fit, and otherwise the links that stopped one."""
     for other in sorted(ripped_up, key=lambda other: other.end_round):
         router = planner.router(other, budget, limit)
-        if budget.exhausted or not planner.book(other, ripped_up[other], router):
+        if budget.exhausted or not book(planner, other, ripped_up[other], router):
             return router.bottlenecks
     return None
 

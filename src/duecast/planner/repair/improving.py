@@ -5,6 +5,7 @@ from collections.abc import Iterator
 
 import numpy as np
 
+from duecast.planner.booking import book
 from duecast.planner.budget import Budget
 from duecast.planner.kernel import Floats, Ints
 from duecast.planner.repair.replan import still_promised
@@ -58,7 +59,7 @@ def _move(planner: Planner, promise: Promise, prices: Prices) -> None:
         cushioned = free + CUSHION_CHUNKS * promise.dataset.chunk_bytes
         costs = prices.scarcity / cushioned**prices.steepness
         worth_paying = WORTH_MOVING * _cost(planner, promise, before, costs, prices)
-        booked = planner.book(promise, chunks, planner.router(promise, Budget(0)))
+        booked = book(planner, promise, chunks, planner.router(promise, Budget(0)))
         if booked and _cost(planner, promise, promise.plan, costs, prices) < worth_paying:
             planner.keep(draft)
 

@@ -22,6 +22,7 @@ import numpy as np
 
 from duecast.planner.admission.decide import fewer
 from duecast.planner.admission.reroute import book_rerouting
+from duecast.planner.booking import book, serve, too_late
 from duecast.planner.budget import Budget
 from duecast.planner.kernel import Bools, Ints
 from duecast.planner.state import Planner
@@ -141,14 +142,14 @@ def rebook(
         return wanted
     budget = budget.part(SEARCH_WORK)
     with planner.draft() as draft:
-        if busy := planner.serve(promise, wanted, later=limit == Limit.CAPACITY):
+        if busy := serve(planner, promise, wanted, later=limit == Limit.CAPACITY):
             return busy
         bookings = promise.plan.bookings
-        void = strained(planner, promise, limit, via_down_sites=via_down_sites) | planner.too_late(promise, bookings)
+        void = strained(planner, promise, limit, via_down_sites=via_down_sites) | too_late(planner, promise, bookings)
         # Before any other promise is rerouted, its own other chunks are.
         chunks = planner.unbook(promise, promise.dataset.whole if reroute else chunks_of(bookings[void]))
         router = planner.router(promise, budget, limit, via_down_sites=via_down_sites)
-        booked = planner.book(promise, chunks, router)
+        booked = book(planner, promise, chunks, router)
         if reroute and not booked:
             booked = book_rerouting(planner, promise, chunks, router.bottlenecks, limit, budget)
         return None if booked and planner.keep(draft, limit) else router.stranded
