@@ -103,7 +103,8 @@ class Losses:
 
     def links_failed(self, links: Iterable[int]) -> None:
         """These links may have lost capacity. A repair may be under way, so `step` must come before its next step."""
-        self._queue |= dict.fromkeys(crossing(self._planner, set(links)))
+        if failed := set(links):
+            self._queue |= dict.fromkeys(crossing(self._planner, failed))
 
     def step(self) -> bool:
         """Looks at one promise that `links_failed` has queued. Returns False if there was none."""

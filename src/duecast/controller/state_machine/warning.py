@@ -32,7 +32,8 @@ import heapq
 import math
 from collections.abc import Iterator, Mapping
 from enum import Enum, auto
-from functools import cached_property
+from functools import cached_property, reduce
+from operator import or_
 
 import numpy as np
 from msgspec.structs import replace
@@ -406,6 +407,7 @@ class _Blockers:
     def __init__(self, planner: Planner, sites: Sites, losses: Losses) -> None:
         self._planner, self._backbone, self._sites, self._losses = planner, planner.backbone, sites, losses
         self._upstream: dict[int, Bools] = {}
+        self._loose: dict[str, Chunks] = {}
 
     def of(self, record: RequestRecord, site: int) -> tuple[Failure, ...]:
         name, dataset, free_bytes = self._backbone.names[site], record.dataset, self._sites[site].free_bytes
@@ -427,8 +429,10 @@ class _Blockers:
     def _last_copy(self, record: RequestRecord, name: str, chunks: Chunks) -> tuple[Failure, ...]:
         """A new leader knows what a site holds only once it has reported, and a restarted one may have them."""
         known, dataset = record.standing(name).cause.blockers, record.dataset.id
-        for site in range(len(self._backbone.names)):
-            chunks &= ~self._sites[site].loose.get(dataset, 0)
+        if dataset not in self._loose:
+            states = (self._sites[site] for site in range(len(self._backbone.names)))
+            self._loose[dataset] = reduce(or_, (state.loose.get(dataset, 0) for state in states))
+        chunks &= ~self._loose[dataset]
         source = self._backbone.site.get(record.source)
         if self._sites.awaited or not chunks:
             return known
