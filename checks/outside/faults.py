@@ -116,8 +116,9 @@ class Faults(Operator):
         """One of the newest originals is edited once it is published, and put back as docs/runbooks/miss.md says."""
         if (name := dice.choice(SOURCES)) not in self._hurt:
             originals = sorted(self._lab.layout.root(name).glob("set-*"), key=lambda path: int(path.name[4:]))[-4:-1]
-            async with self._fault("changed source", "capacity", [name]):
+            async with self._fault("changed source", "capacity", [name]) as fault:
                 if originals and (flip := flip_a_bit(await self._once_published(dice.choice(originals)), dice)):
+                    fault.detail = ascii(flip.path)
                     await asyncio.sleep(dice.uniform(3, 10))
                     flip.toggle()
 

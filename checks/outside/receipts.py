@@ -3,14 +3,21 @@
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
 
-from checks.outside.record import SKEW_S, Holding, Json, Receipt, Record
+from checks.outside.record import ROUND_S, SKEW_S, Booked, Booking, Holding, Json, Receipt, Record
 
 
 def add_receipts(record: Record, site: str, lines: Iterable[Json]) -> None:
     """A dataset that a new lead finds gone was freed by the old one. Chunks that it finds gone were not."""
     held: dict[str, list[Receipt]] = defaultdict(list)
+    ordered, stale = set[str](), set[str]()
     for line in _on_the_right_date(lines):
-        if line["event"] == "transfer":
+        if line["event"] == "booked":  # after a start, the first such line leaves out what is no longer booked
+            for dataset, rows in (dict.fromkeys(stale, ()) | line["datasets"]).items():
+                bookings = [Booking(sender, site, round_ * ROUND_S, *run) for sender, round_, *run in rows]
+                record.booked.append(Booked(site, dataset, line["t"], bookings))
+                (ordered.add if rows else ordered.discard)(dataset)
+            stale = set()
+        elif line["event"] == "transfer":
             size_bytes = line["bytes"] - line["resumed_bytes"]
             record.receipts.append(Receipt(site, line["from"], line["dataset"], line["chunk"], size_bytes, line["t"]))
             held[line["dataset"]].append(record.receipts[-1])
@@ -20,6 +27,7 @@ def add_receipts(record: Record, site: str, lines: Iterable[Json]) -> None:
                     each.freed_s = line["t"]
                 held[dataset] = [each for each in held[dataset] if not _frees(line, each)]
         if line["event"] == "holds":
+            stale = ordered.copy()
             chunks = {dataset: sum(end - first for first, end in runs) for dataset, runs in line["datasets"].items()}
             record.holdings.append(Holding(site, line["t"], chunks))
 

@@ -18,6 +18,7 @@ CREWS = {"a": 3, "b": 2, "r": 2, "s": 3, "e": 3, "f": 2}
 """How many movers these sites have in the phases `crews` and `leases`."""
 LEASES_S = {"crews": SLOT_S / 10, "leases": SLOT_S / 24}
 """The phases with several movers, and when a third of their faults end: as a connection or a lease runs out."""
+ROUND_S = SLOT_S / 4
 SILENCE_S = SLOT_S / 4
 """After this a site counts as down."""
 WIRE_BPS = 2 * RATE_BPS
@@ -124,6 +125,25 @@ class Receipt(Struct):
     freed_s: float = NEVER_S
 
 
+class Booking(Struct, frozen=True, array_like=True):
+    """A site is ordered to fetch a run of chunks from `sender`, in the round that begins at `start_s`."""
+
+    sender: str
+    site: str
+    start_s: float
+    first: int
+    end: int
+
+
+class Booked(Struct):
+    """All of a site's bookings for a dataset from `at_s` on, by its movers' `--record`."""
+
+    site: str
+    dataset: str
+    at_s: float
+    bookings: list[Booking]
+
+
 class Holding(Struct):
     """How many chunks of each dataset a mover found when it started, by its `--record`."""
 
@@ -173,6 +193,7 @@ class Record(Struct):
     """Just before we removed the replica."""
     stays: list[Stay] = []
     receipts: list[Receipt] = []
+    booked: list[Booked] = []
     holdings: list[Holding] = []
     hooks: list[Hook] = []
     drills: list[Drill] = []

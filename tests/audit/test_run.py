@@ -125,6 +125,7 @@ def test_an_old_disk_may_fetch_a_chunk_once_more(tmp_path: Path) -> None:
         (Injection("site_cut_off", 1000, 2900, site="fra"), True),
         (Injection("bit_flip", 1000, 1000, site="hub"), True),
         (Injection("ledger", 500, 2900, leaderless=True), True),
+        (Injection("ledger", 500, 1300, leaderless=True), False),
         (Injection("ledger", 500, 2900), False),
         (Injection("controller", 500, 600, leaderless=True), False),
         (Injection("clock", 500, site="fra"), False),
@@ -133,6 +134,7 @@ def test_an_old_disk_may_fetch_a_chunk_once_more(tmp_path: Path) -> None:
 )
 def test_faults_that_no_scenario_can_state(tmp_path: Path, fault: Injection, excuses: bool) -> None:
     run = RealRun(tmp_path, last_slot=11)
+    find(run.history, "settings")["ahead_slots"] = 4
     run.history.append(warning(2000, "it is behind"))
     run.faults.append(fault)
     assert broken(run) == (set() if excuses else {"miss_explained"})

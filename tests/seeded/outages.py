@@ -1,10 +1,9 @@
 """What the faults of a trial can excuse."""
 
 import math
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from dataclasses import dataclass
 
-from duecast.audit.backbone import sites_between
 from tests.seeded.world import CONTROL, World
 
 SETTLING_S = 3.0
@@ -49,3 +48,29 @@ class Outages:
         neighbours = self._world.neighbours
         between = {destination}.union(*(sites_between(neighbours, each, destination) for each in holders))
         return [each for each in self.all if each.end_s + SETTLING_S >= since_s and between.issuperset(each.place)]
+
+
+def sites_between(neighbours: Mapping[str, Iterable[str]], source: str, destination: str) -> set[str]:
+    """The sites on some path from `source` to `destination` that visits no site twice.
+
+    With an extra link between the two, these are the sites that share a cycle with it: its biconnected block.
+    """
+    if source == destination:
+        return {source}
+    order, lowest = {source: 0, destination: 1}, {source: 0, destination: 0}
+    block, trail = [source, destination], [(destination, iter(neighbours[destination]))]
+    while trail:
+        site, ahead = trail[-1]
+        if (neighbour := next(ahead, None)) is None:
+            trail.pop()
+            if trail and lowest[site] >= order[trail[-1][0]]:
+                del block[block.index(site) :]  # a dead end: the only way out is the way in
+            elif trail:
+                lowest[trail[-1][0]] = min(lowest[trail[-1][0]], lowest[site])
+        elif neighbour in order:
+            lowest[site] = min(lowest[site], order[neighbour])
+        else:
+            order[neighbour] = lowest[neighbour] = len(order)
+            block.append(neighbour)
+            trail.append((neighbour, iter(neighbours[neighbour])))
+    return set(block)

@@ -142,7 +142,7 @@ async def _change_source(here: Machine, fault: Fault, lasts_s: float, dice: rand
         await asyncio.sleep(lasts_s)
         flip.toggle()
         await asyncio.to_thread(sync, flip.path)
-        fault.proof = ascii(flip.path)
+        fault.detail = fault.proof = ascii(flip.path)
 
 
 async def _flip(here: Machine, fault: Fault, lasts_s: float, dice: random.Random) -> None:

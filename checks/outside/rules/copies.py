@@ -2,11 +2,16 @@
 
 import re
 
-from checks.outside.record import LANDED, NEVER_S, SLOT_S, Look, seconds
-from checks.outside.rules.facts import Facts, Findings, sites
+from checks.outside.record import LANDED, NEVER_S, SLOT_S, Json, Look, seconds
+from checks.outside.rules.facts import Facts, Findings, places, sites
 
 _LEFT_BYTES = 100_000
 _NOTICE_S = 1.0
+_SHOWN_BY = {
+    "chunks_lost": ("bit flip", "spoilt replica", "empty", "old"),
+    "source_changed": ("changed source", "empty", "old"),
+}
+"""The only faults of ours that can truly show as each of these failures."""
 
 
 def complete_means_verified(facts: Facts) -> Findings:
@@ -24,7 +29,7 @@ def lands_atomically(facts: Facts) -> Findings:
 
 
 def on_time(facts: Facts) -> Findings:
-    """Every destination is on disk by its promise, unless it lost capacity"""
+    """Every destination is on disk by its promise, unless a fault took something that it relied on"""
     for yes, site, landed_s in facts.promises():
         promised_s = seconds(yes.body["promised"])
         if facts.cancelled_s(yes) > promised_s and not facts.capacity_faults(yes, site):
@@ -51,19 +56,47 @@ def no_silent_miss(facts: Facts) -> Findings:
 
 
 def cause_is_true(facts: Facts) -> Findings:
-    """The cause given for a real miss names a site or a link that we did hurt"""
+    """The cause of a real miss names a fault that hit that destination's plan, and none that never was"""
     for yes, site, landed_s in facts.promises():
         promised_s = seconds(yes.body["promised"])
-        causes = [h.event["detail"] for h in facts.events_of(yes.body["id"], "will_miss") if h.event["site"] == site]
-        if causes and min(landed_s, facts.cancelled_s(yes)) > promised_s:
-            hurt = {name for fault in facts.capacity_faults(yes, site) for name in fault.targets}
-            named = [found for cause in causes for found in re.findall(r"\b(?:site|link) (\w)(?:-(\w))?\b", cause)]
-            true = any(hurt & {a, b, a + b, b + a} for a, b in named)
+        warnings = [h for h in facts.events_of(yes.body["id"], "will_miss") if h.event["site"] == site]
+        if warnings and min(landed_s, facts.cancelled_s(yes)) > promised_s:
+            hit = {name for fault in facts.capacity_faults(yes, site) for name in fault.targets}
+            true = any(hit & named for heard in warnings for named in _named(heard.event))
+            true &= all(_really_failed(facts, each, h.heard_s) for h in warnings for each in _failures(h.event))
+            causes = [heard.event["detail"] for heard in warnings]
             yield None if true else f"{yes.body['id']} at {site}: {causes} {facts.context(yes.sent_s, promised_s)}"
 
 
+def _failures(event: Json) -> list[Json]:
+    cause = event.get("cause") or {}
+    return [*(loss["failure"] for loss in cause.get("losses", ())), *cause.get("blockers", ())]
+
+
+def _place_of(fact: Json) -> set[str]:
+    link = fact.get("link") or (fact.get("relied_on") or {}).get("link")
+    return places(*link) if link else {fact.get("site", "")}
+
+
+def _named(event: Json) -> list[set[str]]:
+    """For each failure or delay in a warning, the targets that it may stand for. An old record has only the words."""
+    if "cause" not in event:
+        found = re.findall(r"\b(?:site|link) (\w)(?:-(\w))?\b", event["detail"])
+        return [places(a, b) for a, b in found]
+    return [_place_of(fact) for fact in (*_failures(event), event["cause"].get("delay") or {})]
+
+
+def _really_failed(facts: Facts, failure: Json, told_s: float) -> bool:
+    """A mover that we only cut off from the controllers costs no capacity, but to them it is down."""
+    if failure["kind"] == "controllers_away":
+        return bool(facts.faults(0, told_s, "controller", "quorum"))
+    faults = [fault for fault in facts.faults(0, told_s) if _place_of(failure) & set(fault.targets)]
+    kinds = _SHOWN_BY.get(failure["kind"])
+    return any(kinds is None or fault.kind in kinds for fault in faults)
+
+
 def no_idle_warning(facts: Facts) -> Findings:
-    """With no capacity lost, a destination that lands in time is neither given up nor called late"""
+    """A destination that no fault hit, and that lands in time, is neither given up nor called late"""
     for yes, site, landed_s in facts.promises():
         if landed_s <= seconds(yes.body["promised"]) - SLOT_S / 8 and not facts.capacity_faults(yes, site):
             alarms = [

@@ -3,7 +3,7 @@
 import math
 from bisect import bisect_right
 from collections import defaultdict
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable
 from itertools import pairwise
 from typing import TypeAlias
 
@@ -103,29 +103,3 @@ class Backbone:
             if change.gbps < nominal_gbps:
                 self.faults.append(replace(change, end_s=min(until_s(change), next_s)))
         return Capacity(steps)
-
-
-def sites_between(neighbours: Mapping[str, Iterable[str]], source: str, destination: str) -> set[str]:
-    """The sites on some path from `source` to `destination` that visits no site twice.
-
-    With an extra link between the two, these are the sites that share a cycle with it: its biconnected block.
-    """
-    if source == destination:
-        return {source}
-    order, lowest = {source: 0, destination: 1}, {source: 0, destination: 0}
-    block, trail = [source, destination], [(destination, iter(neighbours[destination]))]
-    while trail:
-        site, ahead = trail[-1]
-        if (neighbour := next(ahead, None)) is None:
-            trail.pop()
-            if trail and lowest[site] >= order[trail[-1][0]]:
-                del block[block.index(site) :]  # a dead end: the only way out is the way in
-            elif trail:
-                lowest[trail[-1][0]] = min(lowest[trail[-1][0]], lowest[site])
-        elif neighbour in order:
-            lowest[site] = min(lowest[site], order[neighbour])
-        else:
-            order[neighbour] = lowest[neighbour] = len(order)
-            block.append(neighbour)
-            trail.append((neighbour, iter(neighbours[neighbour])))
-    return set(block)

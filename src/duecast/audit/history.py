@@ -7,6 +7,7 @@ from typing import Annotated, TypeAlias, get_args
 import msgspec
 from msgspec import Meta, Struct, field
 
+from duecast.model.causes import Cause
 from duecast.model.chunks import MAX_CHUNKS
 from duecast.model.errors import Invalid
 
@@ -23,6 +24,7 @@ class Settings(_Line, frozen=True, tag="settings"):
     rounds: Annotated[int, Meta(gt=0)]
     payload_share: float
     reserve: float
+    ahead_slots: int = 12
 
 
 class Accepted(_Line, frozen=True, tag="accepted"):
@@ -75,6 +77,7 @@ class WillMiss(_Line, frozen=True, tag="will_miss"):
     request: str
     site: str
     cause: str = ""
+    why: Cause | None = None
 
 
 class OnTrack(_Line, frozen=True, tag="on_track"):
@@ -88,7 +91,28 @@ class Dropped(_Line, frozen=True, tag="dropped"):
     chunks: Runs
 
 
-Event: TypeAlias = Settings | Accepted | Refused | Scheduled | Transfer | Complete | WillMiss | OnTrack | Dropped
+class Booking(Struct, frozen=True, array_like=True, gc=False):
+    """A run of chunks on one link, in the round that begins at `start_s`."""
+
+    sender: str
+    receiver: str
+    start_s: float
+    first: ChunkNumber
+    end: ChunkNumber
+
+
+class Booked(_Line, frozen=True, tag="booked"):
+    """A request's bookings from `since_s` on. They replace its earlier ones: those into `site`, or else all of them."""
+
+    request: str
+    since_s: float
+    bookings: tuple[Booking, ...]
+    site: str | None = None
+
+
+Event: TypeAlias = (
+    Settings | Accepted | Refused | Booked | Scheduled | Transfer | Complete | WillMiss | OnTrack | Dropped
+)
 _KNOWN = {kind.__struct_config__.tag for kind in get_args(Event)}
 
 

@@ -11,8 +11,6 @@ class Copy:
         self.request, self.answer = request, answer
         self.whole = span(0, answer.chunks)
         self.held: dict[str, Chunks] = {request.source: self.whole}
-        self.route: set[Arc] = set()
-        """The links that have carried any of it."""
         self.completed_s: dict[str, float] = {}
         self.warnings: dict[str, list[WillMiss]] = {}
         """For each destination that was ever warned, the warnings that stood when the promise fell due."""
@@ -29,7 +27,6 @@ class Copy:
         site = arc[1]
         held = self.held.get(site, 0)
         self.held[site] = held | chunks
-        self.route.add(arc)
         if doubtful := self._doubtful.get(site, 0):
             self._doubtful[site] = doubtful & ~chunks
             held &= ~doubtful

@@ -34,21 +34,21 @@ def audit_run(path: Path) -> Report:
     scenario = parse_scenario(folder.scenario.read_bytes())
     backbone = Backbone(scenario, folder.read(Injection), GRACE_SLOTS * scenario.slot_s)
     replay = Replay(scenario, backbone, findings, real=True)
-    replay.follow(read_history(folder.history))
+    replay.follow(events := read_history(folder.history))
     check_calls(replay, folder.read(Call), findings)
     check_trees(replay, folder.read(Tree), findings)
     wire_per_payload = check_counters(replay, list(folder.read(Counters)), scale.bytes_per_tb, findings)
-    return _conclude(replay, findings, wire_per_payload)
+    return _conclude(replay, events, findings, wire_per_payload)
 
 
 def _audit_simulation(scenario: Scenario, events: list[Event]) -> Report:
     findings = Findings()
     replay = Replay(scenario, Backbone(scenario, scenario_faults(scenario), 0.0), findings, real=False)
     replay.follow(events)
-    return _conclude(replay, findings, None)
+    return _conclude(replay, events, findings, None)
 
 
-def _conclude(replay: Replay, findings: Findings, wire_per_payload: float | None) -> Report:
+def _conclude(replay: Replay, events: list[Event], findings: Findings, wire_per_payload: float | None) -> Report:
     check_links(replay, findings)
-    misses = check_misses(replay, findings)
+    misses = check_misses(replay, events, findings)
     return Report(replay.scenario.name, findings.rows(), score(replay, misses, wire_per_payload))

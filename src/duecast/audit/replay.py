@@ -11,6 +11,7 @@ from msgspec import Struct
 from duecast.audit.backbone import TB_PER_GBIT, Arc, Backbone, until_s
 from duecast.audit.history import (
     Accepted,
+    Booked,
     Complete,
     Dropped,
     Event,
@@ -65,6 +66,7 @@ class Replay:
             Settings: self._settings,
             Accepted: self._answer,
             Refused: self._answer,
+            Booked: lambda _: None,  # they matter only for a miss
             Scheduled: self._scheduled,
             Transfer: self._transfer,
             Complete: self._complete,

@@ -116,6 +116,7 @@ class Mover:
             stamp = {"site": orders.site, "term": orders.term, "version": orders.version}
             times = {"planned_s": orders.planned_s, "leader_s": self._core.leader_s(time.monotonic())}
             self._keeper.record.write("orders", stamp | times)
+            self._keeper.record.booked(orders)
             self._unsaved.set()
             self._act()
         elif orders.term < self._core.obeying[0]:

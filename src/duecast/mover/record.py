@@ -14,6 +14,7 @@ from pathlib import Path
 import msgspec
 
 from duecast.model.chunks import Chunks, runs
+from duecast.model.orders import Orders
 from duecast.mover.store.interface import Copy
 
 log = logging.getLogger(__name__)
@@ -22,6 +23,7 @@ log = logging.getLogger(__name__)
 class Record:
     def __init__(self, site: str, file: int | None, events: frozenset[str] | None = None) -> None:
         self._site, self._file, self._events = site, file, events
+        self._booked: dict[str, list[tuple[str, int, int, int]]] = {}
 
     def only(self, events: frozenset[str]) -> "Record":
         return Record(self._site, self._file, events)
@@ -36,6 +38,22 @@ class Record:
     def holds(self, copies: list[Copy]) -> None:
         datasets = {copy.stored.dataset.id: list(runs(copy.stored.held)) for copy in copies}
         self.write("holds", {"site": self._site, "datasets": datasets})
+        self._booked = {}
+
+    def booked(self, orders: Orders) -> None:
+        """Notes (neighbour, round, first, end) of each booking, for the datasets whose bookings have changed."""
+        if self._file is None:
+            return
+        booked: dict[str, list[tuple[str, int, int, int]]] = {}
+        for pull in orders.pulls:
+            for fetch in pull.fetches:
+                if fetch.booked:
+                    booked.setdefault(fetch.dataset, []).append((pull.neighbour, fetch.round, fetch.first, fetch.end))
+        before = self._booked
+        changed = {each: booked.get(each, []) for each in before | booked if booked.get(each) != before.get(each)}
+        self._booked = booked
+        if changed:
+            self.write("booked", {"site": self._site, "datasets": changed})
 
     def dropped(self, dataset: str, chunks: Chunks) -> None:
         if chunks:

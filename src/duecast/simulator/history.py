@@ -11,6 +11,8 @@ from duecast.model.events import Event
 from duecast.model.scenario import ScenarioRequest
 from duecast.model.settings import Settings
 from duecast.model.units import TB
+from duecast.planner.state import Planner
+from duecast.planner.timetable.plans import Plan
 from duecast.simulator.movers import Transfer
 
 
@@ -45,7 +47,9 @@ class History:
         self.link_bytes: Counter[tuple[str, str]] = Counter()
         self._by_id: dict[str, Answer] = {}
         """By the controller's request id, and by the dataset's."""
-        shown = "slot_s", "rounds", "payload_share", "reserve"
+        self._plans: dict[str, list[tuple[float, Plan]]] = {}
+        """For each request that may yet be late, its plans around the times of faults."""
+        shown = "slot_s", "rounds", "payload_share", "reserve", "ahead_slots"
         self._write(0, "settings", {name: getattr(settings, name) for name in shown})
 
     def _write(self, time_s: float, event: str, fields: dict[str, Any]) -> None:
@@ -87,6 +91,26 @@ class History:
             self._by_id[event.request].warned.add(event.site)
             fields = {"request": self._name(event.request), "site": event.site, "cause": event.detail}
             self._write(event.at_s, event.kind, fields | {"estimate_s": event.estimate_s, "why": event.cause})
+
+    def note_plans(self, planner: Planner, now_s: float) -> None:
+        """Plans are large, and matter only for a miss, so `write_plans` writes only those of late requests."""
+        if not self._file:
+            return
+        for id_ in [id_ for id_ in self._plans if not self._by_id[id_].missed]:
+            del self._plans[id_]
+        for promise in planner.promises.values():
+            if promise.id in self._by_id:
+                noted = self._plans.setdefault(promise.id, [])
+                if not noted or noted[-1][1] is not promise.plan:
+                    noted.append((now_s, promise.plan))
+
+    def write_plans(self, planner: Planner, now_s: float) -> None:
+        ends, round_s = planner.backbone.ends, planner.settings.round_s
+        for id_, noted in self._plans.items():
+            for since_s, plan in noted if self._by_id[id_].missed else ():
+                rows = [(*ends[link], round_ * round_s, *run) for link, round_, *run in plan.bookings.tolist()]
+                self._write(now_s, "booked", {"request": self._name(id_), "since_s": since_s, "bookings": rows})
+        self._plans.clear()
 
     def is_destination(self, dataset: str, site: str) -> bool:
         return site in self._by_id[dataset].request.destinations

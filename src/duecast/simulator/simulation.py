@@ -56,6 +56,7 @@ class Simulation:
         self._terms, self._order = count(1), count()
         self._agenda: list[tuple[float, int, Callable[[], None]]] = []
         self._now_s = self._carried_s = self._last_change_s = self._leader_from_s = 0.0
+        self._last_fault_s = -math.inf
         self._sent_bytes: Counter[tuple[str, str]] = Counter()
         self.timings = Timings()
         self.standby: Core | None = None
@@ -87,6 +88,7 @@ class Simulation:
                 self._close_slot()
             self._tick()
         self._close_slot()
+        self._history.write_plans(self.core.planner, self._now_s)
 
     @property
     def _is_busy(self) -> bool:
@@ -175,6 +177,8 @@ class Simulation:
         return events + self._commit() if unacknowledged else events
 
     def _tell(self, events: list[Event]) -> None:
+        if self._now_s <= self._last_fault_s + self._settings.slot_s:  # a plan may not know of the fault yet
+            self._history.note_plans(self.core.planner, self._now_s)
         for event in events:
             self._history.told(event)
             if self._tidy_users and event.request and event.kind in ("complete", "complete_late"):
@@ -220,6 +224,8 @@ class Simulation:
                 self._leader_from_s = self._now_s + TAKEOVER_S
                 self._at(self._leader_from_s, self._take_over)
             return
+        self._last_fault_s = self._now_s
+        self._history.note_plans(self.core.planner, self._now_s)
         self._network.strike(fault, self._now_s)
         if fault.kind == "link_capacity":
             self._declare(CapacityChange(fault.a, fault.b, round(fault.gbps * GBPS), failure=True))

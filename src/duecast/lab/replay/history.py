@@ -45,7 +45,7 @@ class History:
         lines, received_tb = [*map(self._answer, self._answers), *self._warnings()], defaultdict[LinkSlot, float](float)
         for site, path in records.items():
             record = list(read_record(path))
-            lines += [*self._moves(site, record), *self._schedules(record)]
+            lines += [*self._moves(site, record), *self._schedules(record), *self._bookings(site, record)]
             for line in (line for line in record if line["event"] == "transfer"):
                 slot = self._lab_settings.slot_at(line["t"]) - self._clock.zero_slot
                 received_tb[line["from"], line["to"], slot] += line["bytes"] / self._bytes_per_tb
@@ -54,7 +54,7 @@ class History:
 
     def _settings(self) -> Line:
         settings = self._scenario.settings()
-        names = ("slot_s", "rounds", "payload_share", "reserve")
+        names = ("slot_s", "rounds", "payload_share", "reserve", "ahead_slots")
         return {"t": 0, "event": "settings"} | {name: getattr(settings, name) for name in names}
 
     def _answer(self, answer: Answer) -> Line:
@@ -125,6 +125,28 @@ class History:
                 yield from self._losses(head["t"], site, held, line["datasets"])
             elif kind == "will_miss":
                 yield head | {"request": self._by_id[line["request"]], "site": site, "cause": line["cause"]}
+
+    def _bookings(self, site: str, record: Iterable[Line]) -> Iterator[Line]:
+        """A mover that has just started notes all its bookings afresh, so any that it leaves out have ended."""
+        standing, forgotten, round_s = set[str](), set[str](), self._lab_settings.round_s
+        for line in record:
+            if line["event"] == "holds":
+                forgotten = standing.copy()
+            elif line["event"] == "booked":
+                t = self._clock.scenario_s(line["t"])
+                for dataset, booked in (dict.fromkeys(sorted(forgotten), ()) | line["datasets"]).items():
+                    (standing.add if booked else standing.discard)(dataset)
+                    rows = [(sender, site, self._clock.scenario_s(n * round_s), *run) for sender, n, *run in booked]
+                    if request := self._by_dataset.get(dataset):
+                        yield {
+                            "t": t,
+                            "event": "booked",
+                            "request": request,
+                            "since_s": t,
+                            "site": site,
+                            "bookings": rows,
+                        }
+                forgotten = set()
 
     def _schedules(self, record: Iterable[Line]) -> Iterator[Line]:
         for line in whole_schedules(record, self._lab_settings):
