@@ -3,10 +3,12 @@
 import asyncio
 import json
 import os
+import shutil
 import subprocess
 import sys
 import time
 import tomllib
+from functools import partial
 from pathlib import Path
 
 import pytest
@@ -16,7 +18,11 @@ from duecast.lab.records import read_record
 from duecast.model.errors import Conflict, Invalid
 from duecast.model.resources import Space
 from duecast.mover.core.space import Footprint
+from duecast.mover.core.turns import Turns
+from duecast.mover.scheduler import Scheduler
 from duecast.mover.store.buckets.client import Bucket
+from duecast.mover.store.buckets.tree import REQUESTS_AT_ONCE
+from duecast.mover.store.copy import DiskCopy
 from duecast.mover.store.interface import Damaged
 from tests.cluster.fixtures import Labs, backbone, eventually
 from tests.mover.rig import Rig, until
@@ -155,3 +161,33 @@ def test_a_user_copies_from_bucket_to_bucket_and_onward(labs: Labs, weed: Weed) 
     duecast("remove", "model", "--at", "b", "--yes")
     eventually(lambda: not weed.below(replicas), 30, "the deletion")
     assert weed.below(f"{root}/model") == sorted(files)
+
+
+async def test_an_upload_stands_still_while_an_earlier_promise_runs(
+    weed: Weed, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """Small files and a large one go different ways."""
+    scheduler, reads, read = Scheduler(Turns(float, 60)), [], DiskCopy._read_parts
+
+    def slow_read(copy: DiskCopy, offset: int, size_bytes: int) -> bytes:
+        reads.append(offset)
+        time.sleep(0.02 if size_bytes > 1 else 0.1)
+        return read(copy, offset, size_bytes)
+
+    def reads_meanwhile() -> int:
+        before = len(reads)
+        time.sleep(1)
+        return len(reads) - before
+
+    monkeypatch.setattr(DiskCopy, "_read_parts", slow_read)
+    with FolderSite(tmp_path) as source, BucketSite(tmp_path, weed) as site:
+        for files in {"large": bytes(50 << 20)}, {f"small-{number}": b"x" for number in range(200)}:
+            shutil.rmtree(source.root, ignore_errors=True)
+            original = source.publish(files)
+            copy = fill(site.store.create(original.manifest), original)
+            reads.clear()
+            landing = asyncio.create_task(scheduler.run(partial(copy.land, 0.0), "200"))
+            await until(lambda: reads)
+            assert await scheduler.run(reads_meanwhile, "100") <= REQUESTS_AT_ONCE
+            assert await landing
+    scheduler.close()
