@@ -10,7 +10,7 @@ from functools import partial
 
 from duecast.model.causes import DiskFull
 from duecast.model.units import format_size
-from duecast.mover.core.stock import Claim
+from duecast.mover.core.stock import Claim, is_small
 from duecast.mover.keeper import Keeper, on
 from duecast.mover.protocol import MANIFEST, Piece
 from duecast.mover.store.interface import BLOCK_BYTES, Overtaken
@@ -52,7 +52,7 @@ class Inbox:
         self._waiting_bytes += len(piece.data)
         if piece.last:
             self._unsettled_bytes += claim.size_bytes
-            self._core.intake.small_writes += claim.is_small
+            self._core.intake.small_writes += is_small(claim.stock, claim.chunk)
             self._unsettled_s.append(time.monotonic())
             self._tell_room()
         if piece.last or self._waiting_bytes >= BLOCK_BYTES:
@@ -130,7 +130,7 @@ class Inbox:
     def _settle(self, arrival: Arrival) -> None:
         claim, keeper = arrival.claim, self._keeper
         self._unsettled_bytes -= claim.size_bytes
-        self._core.intake.small_writes -= claim.is_small
+        self._core.intake.small_writes -= is_small(claim.stock, claim.chunk)
         self._unsettled_s.popleft()
         if not self._is_wanted(arrival):
             if claim.chunk == MANIFEST and arrival.copy:

@@ -1,12 +1,16 @@
 import pytest
 from hypothesis import given
 from hypothesis import strategies as st
+from msgspec.structs import replace
 
 from duecast.model.chunks import span
+from duecast.model.dataset import Dataset
 from duecast.model.errors import Invalid
+from duecast.model.orders import Duty, Fetch
 from duecast.mover.core.instructions import HangUp
+from duecast.mover.core.intake import MAX_SMALL_AHEAD
 from duecast.mover.core.stock import Stored
-from duecast.mover.protocol import MANIFEST, Ask, Cancel, Pace, Probe
+from duecast.mover.protocol import MANIFEST, Ask, Cancel, Have, Pace, Probe
 from tests.mover.core.story import CHUNK_BYTES, DATA, RATE_BPS, Story, fetch, pull
 
 
@@ -205,3 +209,18 @@ def test_due_bookings_alone_are_asked_for_further_ahead_while_the_mover_lags() -
         story.wait(calm_s)
         story.offer("x")
         assert len(story.asks("x")) == asked
+
+
+def test_small_datasets_are_fetched_ahead_no_faster_than_the_store_takes_them() -> None:
+    story = Story()
+    small = [Dataset(f"{number:064x}", "small", 1000, 1000) for number in range(MAX_SMALL_AHEAD + 2)]
+    ahead = [Fetch(dataset.id, 0, 1, 0, False) for dataset in small[1:]]
+    due = Fetch(small[0].id, 0, 1, 0, True)
+    orders = story.orders(pull("x", *ahead, due), pull("y", fetch()))
+    story.core.adopt(replace(orders, duties=(*orders.duties, *map(Duty, small))), 0.0)
+    story.core.intake.small_writes = MAX_SMALL_AHEAD - 2
+    story.offer("y")
+    for dataset in small:
+        story.core.intake.offered("x", Have(dataset.id, (), ((0, 1),)), 0.0)
+    assert [ask.dataset for ask in story.asks("x")] == [small[0].id, small[1].id]
+    assert story.asks("y")

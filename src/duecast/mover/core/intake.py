@@ -15,7 +15,7 @@ from duecast.mover.core.inlet import LOSS, Inlet
 from duecast.mover.core.instructions import HangUp, Instruction, Send
 from duecast.mover.core.picker import ANY, Picker
 from duecast.mover.core.pulse import Pulse
-from duecast.mover.core.stock import Claim, Stock, as_chunks
+from duecast.mover.core.stock import Claim, Stock, as_chunks, is_small
 from duecast.mover.core.timing import Timing
 from duecast.mover.manifest import HASH_BYTES, MAX_MANIFEST_BYTES
 from duecast.mover.protocol import MANIFEST, Ask, Cancel, Have, Pace, Pong, ToSender, Watch
@@ -39,7 +39,7 @@ class Intake:
         self.disk_behind = False
         """Work ahead then waits, since it would take the disk's time from bookings that are due."""
         self.small_writes = 0
-        """Claims that are `is_small`, have arrived, and wait for the store."""
+        """Claims that are small, have arrived, and wait for the store."""
         self.lag_s = 0.0
         """How late this mover has lately been in its own work. Bookings are asked for that much sooner."""
         self.received_bytes = 0
@@ -205,12 +205,13 @@ class Intake:
 
     def _ask_next(self, inlet: Inlet, now_s: float) -> bool:
         # The room that lag adds is for due bookings alone, so that they never queue behind much work ahead.
-        small = self.small_writes + sum(claim.is_small and not claim.overdue for claim in self._claims.values())
-        due_only = self.disk_behind or small >= MAX_SMALL_AHEAD or not inlet.has_room(0.0, now_s)
+        due_only = self.disk_behind or not inlet.has_room(0.0, now_s)
         picked = inlet.picker.pick(lambda fetch: self._first_available(inlet, fetch), due_only=due_only)
         if picked is None:
             return False
         stock, chunk = self._stocks[picked[0]], picked[1]
+        if is_small(stock, chunk) and not inlet.picker.is_due and self._small_under_way() >= MAX_SMALL_AHEAD:
+            return False
         size_bytes = stock.dataset.chunks * HASH_BYTES if chunk == MANIFEST else stock.dataset.bytes_in(1 << chunk)
         if size_bytes + sum(claim.size_bytes for claim in self._claims.values()) > self.room_bytes:
             self.short_of_room = not self._claims
@@ -225,6 +226,10 @@ class Intake:
         stock.coming |= as_chunks(chunk)
         self._send(inlet, Ask(claim.serial, picked[0], chunk, offset))
         return True
+
+    def _small_under_way(self) -> int:
+        asked = (is_small(claim.stock, claim.chunk) for claim in self._claims.values() if not claim.overdue)
+        return self.small_writes + sum(asked)
 
     def _first_available(self, inlet: Inlet, fetch: Fetch) -> int | None:
         dealt = ANY if self.dealt is None else self.dealt.get(fetch.dataset, 0)

@@ -60,6 +60,11 @@ class Stock:
         return (chunks & -chunks).bit_length() - 1 if chunks else None
 
 
+def is_small(stock: Stock, chunk: int) -> bool:
+    """Whether it is a manifest or a whole dataset, which costs the store far more than its size suggests."""
+    return chunk == MANIFEST or stock.dataset.chunks == 1
+
+
 @dataclass(slots=True)
 class Claim:
     """One ask. A chunk has at most one, on one link, so it is never fetched twice."""
@@ -76,11 +81,6 @@ class Claim:
     offset: int
     overdue: bool = False
     """Any other link may take it over. Until one does it goes on, so a sole holder is never given up."""
-
-    @property
-    def is_small(self) -> bool:
-        """It is a manifest or a whole dataset, which costs the store far more than its size suggests."""
-        return self.chunk == MANIFEST or self.stock.dataset.chunks == 1
 
     @property
     def left_bytes(self) -> int:
