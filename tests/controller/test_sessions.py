@@ -36,3 +36,9 @@ def test_neither_a_stalled_leader_nor_its_successor_costs_a_new_connection(labs:
 
     eventually(lambda: log_of(lab, "a", f"reporting to {new}"), 60, "the change of leader")
     assert ports_towards(lab, "a", new) == before[new]
+
+    # The successor took over with the state machine that it had. The deposed leader builds another.
+    lab.daemons.wake(old)
+    eventually(lambda: len(log_of(lab, old, "records of the ledger")) == 2, 60, "a new state machine")
+    assert len(log_of(lab, new, "records of the ledger")) == 1
+    assert not log_of(lab, new, "dropped the connection")

@@ -2,14 +2,16 @@ import asyncio
 import os
 import signal
 import time
+from dataclasses import dataclass
 
 import pytest
 
 from duecast.config import Cluster
-from duecast.ledger import Deposed, Ledger
+from duecast.ledger import Changes, Deposed, Ledger, Outdated
 from duecast.ledger.etcd import Etcd, put
 from duecast.ledger.layout import Keys, Unreadable
 from duecast.ledger.lease import LEASE_S
+from duecast.ledger.term import SHORTEST_LOG_BYTES
 from tests.ledger.harness import Members, saved, until
 from tests.ledger.scribe import scribe
 
@@ -82,3 +84,45 @@ async def test_a_ledger_of_another_format_is_refused(cluster: Cluster) -> None:
         await etcd.transact([], [put(Keys("duecast").head, b'{"format": 2}')])
     with pytest.raises(Unreadable, match="has format 2"):
         await saved(cluster)
+
+
+@dataclass
+class Copy:
+    values: dict[str, bytes]
+    warm: bool = True
+
+    def apply(self, changes: Changes) -> None:
+        self.values = {key: value for key, value in {**self.values, **changes}.items() if value is not None}
+
+
+async def test_the_warm_follower_wins_and_has_applied_everything(
+    cluster: Cluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr("duecast.ledger.election._HEAD_START_S", 3.0)
+    one, two, three = (Ledger(cluster, f"controller-{number}") for number in (1, 2, 3))
+    async with one, two, three, asyncio.TaskGroup() as tasks:
+        first = await one.campaign()
+        await first.commit({"early": b"1", "deleted": b"2"})
+        cold, warm = Copy(await two.snapshot(), warm=False), Copy(await three.snapshot())
+        late = tasks.create_task(two.campaign(cold))
+        await first.commit({"late": b"3", "deleted": None})
+        await first.resign()
+        await asyncio.sleep(0.5)  # the cold one has seen the vacancy by now
+        second = await asyncio.wait_for(three.campaign(warm), 5)
+        assert warm.values == {"early": b"1", "late": b"3"}
+        await second.commit({"last": b"4"})
+        await second.resign()
+        assert (await late).saved == cold.values == warm.values | {"last": b"4"}
+
+
+async def test_a_follower_that_the_log_has_left_behind_must_start_again(cluster: Cluster) -> None:
+    async with Ledger(cluster, "controller-1") as one, Ledger(cluster, "controller-2") as two:
+        term, copy = await one.campaign(), Copy(await two.snapshot())
+        async with two._reading:  # as if it were frozen
+            for _ in range(4 * SHORTEST_LOG_BYTES // 200_000):
+                await term.commit({"key": os.urandom(200_000)})
+        await term.resign()
+        with pytest.raises(Outdated):
+            await two.campaign(copy)
+        copy = Copy(await two.snapshot())
+        assert (await two.campaign(copy)).saved == copy.values

@@ -7,6 +7,8 @@ from typing import Any, NamedTuple
 from msgspec.structs import replace
 
 from duecast.controller.state_machine import Core, Output
+from duecast.controller.state_machine.sites import Sites
+from duecast.controller.state_machine.unacknowledged import Unacknowledged
 from duecast.model.causes import Cause, Loss, SiteDown
 from duecast.model.events import Event
 from duecast.model.orders import Inventory, Orders
@@ -69,6 +71,12 @@ def _forget_the_losses(real: Method, core: Core, inventory: Inventory, now_s: fl
     return accepted
 
 
+def _forget_the_deferred(real: Method, sites: Sites, now_s: float) -> None:
+    real(sites, now_s)
+    for site in sites.awaited:
+        sites[site].deferred.clear()
+
+
 def _never_warn(real: Method, core: Core, now_s: float) -> Any:
     out = real(core, now_s)
     return out._replace(
@@ -95,6 +103,21 @@ BUGS = {
         ),
         "a declared rate binds",
     ).under("declared_loss"),
+    "a standby misses deletions": Bug(
+        Core,
+        "apply",
+        lambda real, core, changes, *rest: real(core, {key: each for key, each in changes.items() if each}, *rest),
+        ("a standby has the leader's state",),
+    ),
+    "a new leader forgets what it deferred": Bug(
+        Sites, "lead", _forget_the_deferred, ("a new leader knows what sites hold",)
+    ),
+    "a yes is refused without proof": Bug(
+        Unacknowledged,
+        "verdicts",
+        lambda real, marks: (each._replace(may_have_moved=False) for each in real(marks)),
+        ("a refused request has moved nothing",),
+    ),
     "a retry is a new request": Bug(
         Core,
         "submit_task",

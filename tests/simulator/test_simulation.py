@@ -17,6 +17,7 @@ from duecast.model.topology import Site
 from duecast.simulator.history import History
 from duecast.simulator.simulation import Simulation
 from duecast.simulator.summary import Summary, simulate
+from tests.controller.state_machine.replicated import differences, replicated_state
 
 thorough = settings(deadline=None, max_examples=60, suppress_health_check=list(HealthCheck))
 times = st.integers(0, 36_000).map(lambda tenths: tenths / 10)
@@ -74,6 +75,20 @@ def test_with_no_fault_every_yes_lands_and_every_proof_holds(scenario: Scenario)
 @given(scenarios(faults=4))
 def test_with_faults_no_promise_is_broken(scenario: Scenario) -> None:
     run(scenario)
+
+
+def test_a_crash_is_survived_by_a_standby_that_has_the_leaders_state() -> None:
+    requests = tuple(ScenarioRequest(f"q{at_s}", at_s, "a", ("b",), 5, at_s + 7200) for at_s in range(0, 6000, 300))
+    sites, links = (Site("a"), Site("b")), (ScenarioLink("a", "b", 100),)
+    scenario = Scenario("crash", 300, sites, links, requests, (Fault(5000, "controller_crash"),))
+    simulation = Simulation(scenario, scenario.settings(), History(None, scenario.settings()))
+    simulation.run(4900)
+    assert (standby := simulation.standby)
+    assert standby.planner.promises
+    assert not differences(replicated_state(standby), replicated_state(simulation.core))
+    simulation.run()
+    assert simulation.core is standby
+    assert run(scenario)[0].on_time_tb == 100
 
 
 def test_the_command_prints_a_summary_and_writes_a_history(tmp_path: Path) -> None:
