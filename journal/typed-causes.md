@@ -37,7 +37,7 @@ they were: movers are upgraded before controllers, so a message may only gain fi
 
 A repair may book into the reserve of a healthy link, and the other promises there are then at risk too. The first version
 (01629fa) told them "it shares the reserve with the repair of r12, for which link a-b fell to 0 bps". It took for the repair
-any promise in the same link and round that had ever had a loss. On `stormy`, 33 of 147 `will_miss` events then
+any promise in the same link and round that had ever had a loss. On `stormy`, 34 of 149 `will_miss` events then
 carried such causes, often three different ones, and each of those misses was in fact due to a site that was down. It was a guess again. An exact
 version would have to know which repair moved which booking.
 

@@ -16,6 +16,7 @@ import pytest
 from aiohttp import ClientSession, ClientWebSocketResponse, WSMsgType, web
 
 from duecast.config import Cluster
+from duecast.model.causes import DiskFull, SiteFailure, StorageFailed
 from duecast.model.chunks import span
 from duecast.model.dataset import Dataset
 from duecast.mover import inbox, protocol
@@ -168,6 +169,22 @@ async def test_nothing_is_reported_before_it_is_synced(rig: Rig, monkeypatch: py
         await until(lambda: "No space left" in rig.troubles("b"))
         assert not rig.held("b", dataset)
     await lands_intact(rig, "b", dataset)
+
+
+@pytest.mark.parametrize(
+    ("code", "failure"), [(errno.ENOSPC, DiskFull("b")), (errno.EIO, StorageFailed("b", os.strerror(errno.EIO)))]
+)
+async def test_a_write_that_fails_is_reported_as_a_typed_failure(
+    rig: Rig, monkeypatch: pytest.MonkeyPatch, code: int, failure: SiteFailure
+) -> None:
+    def fail(_: Parts) -> None:
+        raise OSError(code, os.strerror(code))
+
+    dataset = await rig.publish_noise("a", 10 * CHUNK_BYTES)
+    monkeypatch.setattr(Parts, "sync", fail)
+    await rig.order("b", dataset, "a")
+    await until(lambda: failure in rig.inventories["b"][-1].failures)
+    assert (rig.inventories["a"][-1].failures, rig.inventories["b"][-1].failures) == ((), (failure,))
 
 
 async def test_a_stuck_disk_is_not_blamed_on_the_link(rig: Rig, monkeypatch: pytest.MonkeyPatch) -> None:
