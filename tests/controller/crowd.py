@@ -7,7 +7,7 @@ import time
 from collections.abc import Awaitable, Callable, Iterator, Sequence
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
-from typing import NamedTuple, TypeVar
+from typing import Any, NamedTuple, TypeVar
 
 from msgspec.structs import replace
 
@@ -35,11 +35,11 @@ def make_scenario(name: str, folder: Path) -> Scenario:
 
 
 @contextmanager
-def crowded_lab(scenario: Scenario, speedup: float, folder: Path) -> Iterator[Lab]:
-    """Times and sizes are divided by `speedup`."""
+def crowded_lab(scenario: Scenario, speedup: float, folder: Path, **options: Any) -> Iterator[Lab]:
+    """Times and sizes are divided by `speedup`. The options are those of `Lab`."""
     full = scenario.settings()
     settings = replace(full, slot_s=full.slot_s / speedup, chunk_bytes=round(full.chunk_bytes / speedup))
-    with Lab(scenario.topology(), settings, folder, shaped=False) as lab, ExitStack() as ending:
+    with Lab(scenario.topology(), settings, folder, shaped=False, **options) as lab, ExitStack() as ending:
         for name in lab.names.members + lab.names.controllers:
             lab.daemons.start(name)
         command = [sys.executable, "-m", "tests.controller.stand_ins", str(lab.layout.cluster_file)]

@@ -12,7 +12,7 @@ from duecast.client import AsyncClient, Client
 from duecast.config import Role, load_cluster
 from duecast.lab.daemons import Daemons
 from duecast.lab.keeper import Keeper
-from duecast.lab.layout import PEER_PORT, Blueprint, Layout, free_addresses, name_daemons
+from duecast.lab.layout import PEER_PORT, Blueprint, Layout, free_addresses, name_daemons, own_loopback_host
 from duecast.lab.links import Links
 from duecast.lab.remote import LabError, RemoteKeeper
 from duecast.lab.volumes import Volume
@@ -134,7 +134,7 @@ class Lab:
 
     def _describe(self, blueprint: Blueprint) -> None:
         if self.why_not_shaped:
-            free = free_addresses()
+            free = free_addresses(own_loopback_host())
             inside = outside = {name: next(free) for name in self.names.daemons}
             peers = {name: next(free) for name in self.names.members}
         else:

@@ -108,13 +108,18 @@ class Layout(NamedTuple):
         self.root(name).mkdir(parents=True, exist_ok=True)
 
 
-def free_addresses() -> Iterator[str]:
+def own_loopback_host() -> str:
+    """An address for one lab alone. On a shared one, another lab could take a port while its daemon is not running."""
+    return "127." + ".".join(map(str, random.SystemRandom().sample(range(1, 255), 3)))
+
+
+def free_addresses(host: str = "127.0.0.1") -> Iterator[str]:
     """On loopback, below the range from which the kernel picks, so that no connection takes a dead daemon's port."""
     ports = range(10_000, 32_768)
     for port in random.SystemRandom().sample(ports, len(ports)):
         with suppress(OSError):
-            socket.create_server(("127.0.0.1", port)).close()
-            yield f"127.0.0.1:{port}"
+            socket.create_server((host, port)).close()
+            yield f"{host}:{port}"
 
 
 class Blueprint(NamedTuple):
