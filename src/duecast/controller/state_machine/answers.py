@@ -29,6 +29,7 @@ from duecast.model.units import as_datetime, format_size, format_time
 from duecast.planner.admission.cuts import Cut, CutProof, must_cross_bytes
 from duecast.planner.admission.decide import Verdict, admit, asap, delayed, offer_fewer, offer_later
 from duecast.planner.admission.policies import objection
+from duecast.planner.admission.rebook import rebook
 from duecast.planner.budget import Budget
 from duecast.planner.state import Planner, Proposal
 from duecast.planner.timetable.plans import NO_PLAN, Plan, Promise
@@ -129,13 +130,20 @@ class Answers:
         ):
             return False
         planner.timetable.cover(planner.now_round, promise.end_round)
-        is_open = not planner.closed_links(promise)[list(plan.routes)].any()
-        with planner.draft() as draft:
-            planner.set_plan(promise, plan)
-            draft.kept = is_open and planner.propose(draft, moves, Limit.BOOKABLE) and not objection(planner, promise)
-        if draft.kept:
-            planner.promises[promise.id], promise.reviewed_round = promise, planner.now_round
-        return draft.kept
+        if planner.closed_links(promise)[list(plan.routes)].any():
+            return False
+        for as_found in (True,) if moves else (True, False):
+            with planner.draft() as draft:
+                planner.set_plan(promise, plan)
+                draft.kept = (
+                    (as_found or rebook(planner, promise, plan))
+                    and planner.propose(draft, moves, Limit.BOOKABLE)
+                    and not objection(planner, promise)
+                )
+            if draft.kept:
+                planner.promises[promise.id], promise.reviewed_round = promise, planner.now_round
+                return True
+        return False
 
     def _refuse(self, ask: Ask, tenant: str, no: _No) -> Task[Refusal]:
         refusal, offer, remark = no.refusal, None, ""
