@@ -8,6 +8,7 @@ import socket
 import time
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Mapping
+from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
@@ -83,6 +84,7 @@ class Rig:
         self._sockets: dict[str, web.WebSocketResponse] = {}
         self._movers: dict[str, asyncio.Task[None]] = {}
         self._runner: web.AppRunner | None = None
+        self._ordered: set[str] = set()
         self._version = 0
 
     def cluster_seeing(self, **ports: int) -> Cluster:
@@ -166,6 +168,11 @@ class Rig:
         await self.send(Orders(site, term, 0, 0.0, pulls, serves, duties, removals))
 
     async def send(self, orders: Orders) -> None:
+        """A mover that has never had orders serves nobody. So such a source first gets empty ones, which allow all."""
+        self._ordered.add(orders.site)
+        for source in {pull.neighbour for pull in orders.pulls} & self._sockets.keys() - self._ordered:
+            with suppress(ConnectionError):
+                await self.send(Orders(source, 1, 0, 0.0, (), {}, ()))
         self._version += 1
         stamped = msgspec.structs.replace(orders, version=self._version, clock_s=self.clock_s())
         await self._sockets[orders.site].send_bytes(msgspec.msgpack.encode(stamped))

@@ -232,6 +232,7 @@ async def test_a_hostile_receiver_harms_nobody(idle_rig: Rig) -> None:
     rig, noise = idle_rig, random.Random(1)
     await rig.start("a", "c")
     dataset = await rig.publish_noise("a", 10 * CHUNK_BYTES)
+    await rig.order("a")
 
     async def babble(socket: ClientWebSocketResponse) -> None:
         for serial in range(8):

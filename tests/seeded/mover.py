@@ -10,7 +10,7 @@ from duecast.model.chunks import Chunks
 from duecast.model.dataset import Dataset
 from duecast.model.orders import INVITATION, Inventory, Orders
 from duecast.mover.control import REPORT_GAP_S
-from duecast.mover.core.instructions import Free, HangUp, Land, LastCall, Send
+from duecast.mover.core.instructions import Free, HangUp, Land, LastCall, Reoffer, Send
 from duecast.mover.core.state import MoverCore, ReportStream
 from duecast.mover.core.stock import Claim, Stored
 from duecast.mover.protocol import MANIFEST, Have, Pong, Refusal
@@ -125,6 +125,9 @@ class Mover(Process):
                     self.disk.stored.pop(dataset, None)
                     self.disk.flipped.pop(dataset, None)
                     self._tell_neighbours(dataset)
+                case Reoffer():
+                    for sender in self._senders.values():
+                        sender.reoffer()
                 case LastCall(request):
                     self.checker.last_call(request, self.name)
         if self.core.has_news and not self._report_due and self.control and self.control.open:

@@ -5,6 +5,7 @@ from typing import TYPE_CHECKING, NamedTuple
 
 from duecast.model.chunks import MAX_CHUNKS, Chunks, runs
 from duecast.mover.core.pacer import Pacer
+from duecast.mover.core.stock import Stored
 from duecast.mover.protocol import MANIFEST, Ask, Cancel, Have, Pace, Ping, Pong, Probe, Refusal, ToSender, Watch
 from tests.seeded.world import End
 
@@ -67,8 +68,16 @@ class Sender:
             case Ping(sent_s):
                 self.end.send(Pong(sent_s, self._mover.clock_s, self._core.intake.lag_s))
 
+    def reoffer(self) -> None:
+        for dataset in self._watched:
+            self.notice(dataset)
+
+    def _stored(self, dataset: str) -> Stored | None:
+        allowed = self._core.readers.allow(self.end.far_machine, dataset)
+        return self._mover.disk.stored.get(dataset) if allowed else None
+
     def notice(self, dataset: str) -> None:
-        stored = self._mover.disk.stored.get(dataset)
+        stored = self._stored(dataset)
         held = stored.held if stored else None
         if dataset in self._watched and held != (told := self._watched[dataset]):
             self._watched[dataset] = held
@@ -79,7 +88,7 @@ class Sender:
         while self._asks and self.end.open:
             ask, asked_s = next(iter(self._asks.values()))
             size_bytes = self._mover.read(ask.dataset, ask.chunk) if ask.chunk != MANIFEST else MANIFEST_BYTES
-            if not size_bytes or ask.dataset not in self._mover.disk.stored:
+            if not size_bytes or not self._stored(ask.dataset):
                 del self._asks[ask.serial]
                 self.end.send(Refusal(ask.serial))
             elif wait_s := self._send_piece(ask, asked_s, size_bytes):

@@ -85,6 +85,8 @@ class Orders(Struct, frozen=True):
     """When the last replan behind these orders began. They take in every slot and fault until then."""
     troubles_told: tuple[str, int] = ("", 0)
     """A boot of the site's mover, and how many of its troubles are events in the ledger."""
+    readers: dict[str, tuple[str, ...]] | None = None
+    """For each neighbour, the datasets that it is ordered to fetch from here. It gets no others. None allows all."""
 
 
 class Holding(Struct, frozen=True, array_like=True, gc=False):

@@ -13,7 +13,7 @@ from duecast.model.orders import Orders
 from duecast.mover import saved_orders
 from duecast.mover.calibration import calibrate
 from duecast.mover.control import Control
-from duecast.mover.core.instructions import Free, HangUp, Instruction, Land, LastCall, Scheduled, Send
+from duecast.mover.core.instructions import Free, HangUp, Instruction, Land, LastCall, Reoffer, Scheduled, Send
 from duecast.mover.dialer import Dialer
 from duecast.mover.inbox import Inbox
 from duecast.mover.keeper import Keeper, on
@@ -101,6 +101,8 @@ class Mover:
             case Free(dataset):
                 self._inbox.forget(dataset)
                 keeper.free(dataset)
+            case Reoffer():
+                self._server.reoffer()
             case LastCall(request, _, _, cause):
                 log.error("%s will miss its promise at %s: %s", request, site, cause)
                 keeper.record.write("will_miss", {"request": request, "site": site, "cause": cause})

@@ -81,6 +81,14 @@ class Sender:
             self._untold.add(dataset)
             self._changed.set()
 
+    def reoffer(self) -> None:
+        self._untold.update(self._watched)
+        self._changed.set()
+
+    def _copy_of(self, dataset: str) -> Copy | None:
+        """To a neighbour that has no order for a dataset, this site has nothing of it."""
+        return self._keeper.copies.get(dataset) if self._core.readers.allow(self._neighbour, dataset) else None
+
     async def _send(self, message: protocol.ToReceiver) -> None:
         head, tail = protocol.encode_apart(message)
         if not isinstance(message, Piece | Filler):  # those are paid for beforehand
@@ -132,7 +140,7 @@ class Sender:
             self._changed.clear()
             while self._untold:
                 dataset = self._untold.pop()
-                copy, told = self._keeper.copies.get(dataset), self._watched[dataset]
+                copy, told = self._copy_of(dataset), self._watched[dataset]
                 held = self._core.stocks[dataset].held if copy else None
                 if held != told:
                     self._watched[dataset] = held
@@ -150,7 +158,7 @@ class Sender:
 
     async def _answer(self, ask: Ask, asked_s: float) -> bool:
         """Returns False if it must be refused."""
-        copy = self._keeper.copies.get(ask.dataset)
+        copy = self._copy_of(ask.dataset)
         if copy is None:
             return False
         if ask.chunk == MANIFEST:

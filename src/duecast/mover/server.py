@@ -118,6 +118,10 @@ class Server:
         hosts = {host} | {self._cluster.address_over_link(self._name, neighbour)[0] for neighbour in self._pacers}
         return (host if len(hosts) == 1 and host.startswith(("127.", "localhost", "::1")) else None), port
 
+    def reoffer(self) -> None:
+        for sender in self._senders.values():
+            sender.reoffer()
+
     def _notice(self, dataset: str) -> None:
         for sender in self._senders.values():
             sender.notice(dataset)

@@ -28,6 +28,8 @@ class OrderBook:
         self._links_of: dict[str, list[int]] = {}
         self._fetches: dict[int, tuple[Fetch, ...]] = {}
         """For each link, merged and in order. Missing if out of date."""
+        self._granted: list[set[str]] = [set() for _ in self._backbone.ends]
+        """For each link, the datasets that its sender's last orders let the receiver fetch."""
         self._duties: list[dict[str, Duty]] = [{} for _ in self._backbone.names]
         self._sites_of: defaultdict[str, set[int]] = defaultdict(set)
         self._due_s = dict.fromkeys(range(len(self._duties)), 0.0)
@@ -82,6 +84,7 @@ class OrderBook:
         for link, listed in fetches.items():
             self._booked[link][promise.id] = listed
             self._touch(link)
+            self._renew_sender(link, promise.dataset.id)
         if fetches:
             self._links_of[promise.id] = list(fetches)
 
@@ -90,7 +93,12 @@ class OrderBook:
         if soon := promise.plan.first_round < self.reach_round:
             for link in promise.plan.routes:
                 self.renew(self._backbone.heads[link], at_once=True)
+                self._renew_sender(link, promise.dataset.id, at_once=True)
         return soon
+
+    def _renew_sender(self, link: int, dataset: str, *, at_once: bool = False) -> None:
+        if dataset not in self._granted[link]:
+            self.renew(self._backbone.tails[link], at_once=at_once)
 
     def _touch(self, link: int) -> None:
         self._fetches.pop(link, None)
@@ -147,14 +155,16 @@ class OrderBook:
 
     def _orders(self, site: int, now_s: float) -> Orders:
         backbone, rates, removals = self._backbone, self._capacity.rates, self._sites[site].removals
-        pulls, serves = [], {}
+        pulls, serves, readers = [], {}, {}
         barred = removals.union(self.withheld.values())  # an old replica goes first, and only then may a new one arrive
         for link in backbone.links_into[site]:
             neighbour, fetches = backbone.ends[link][0], self._fetches_on(link)
             if barred:
                 fetches = tuple(fetch for fetch in fetches if fetch.dataset not in barred)
             pulls.append(Pull(neighbour, rates[link], self._capacity.probe_bps(link, now_s), fetches))
-            serves[neighbour] = rates[backbone.reverse(link)]
+            back = backbone.reverse(link)
+            self._granted[back] = {fetch.dataset for fetch in self._fetches_on(back)}
+            serves[neighbour], readers[neighbour] = rates[back], tuple(sorted(self._granted[back]))
         duties = tuple(self._duties[site].values())
         if removals:
             duties = tuple(duty for duty in duties if duty.dataset.id not in removals)
@@ -162,7 +172,7 @@ class OrderBook:
             duties = tuple(map(self._without_withheld, duties))
         stamp = backbone.names[site], self.term, self._version, now_s
         told = self._sites.troubles_told(site)
-        return Orders(*stamp, tuple(pulls), serves, duties, tuple(sorted(removals)), self._planned_s, told)
+        return Orders(*stamp, tuple(pulls), serves, duties, tuple(sorted(removals)), self._planned_s, told, readers)
 
     def _without_withheld(self, duty: Duty) -> Duty:
         return Duty(duty.dataset, tuple(each for each in duty.promises if each[0] not in self.withheld))

@@ -30,6 +30,10 @@ class Free(Struct, frozen=True):
     dataset: str
 
 
+class Reoffer(Struct, frozen=True):
+    """Which neighbour may fetch what has changed. Tell each what there is for it now."""
+
+
 class LastCall(Struct, frozen=True):
     """A promise to this site is about to be missed."""
 
@@ -47,4 +51,4 @@ class Scheduled(Struct, frozen=True):
     size_bytes: int
 
 
-Instruction: TypeAlias = Send | HangUp | Land | Free | LastCall | Scheduled
+Instruction: TypeAlias = Send | HangUp | Land | Free | Reoffer | LastCall | Scheduled

@@ -19,9 +19,10 @@ from duecast.model.orders import MAX_INVENTORY_BYTES, Holding, Inventory, Orders
 from duecast.model.settings import Settings
 from duecast.mover.core.callers import Callers
 from duecast.mover.core.clock import MAX_CLOCK_S, LeaderClock
-from duecast.mover.core.instructions import Free, Instruction, Land
+from duecast.mover.core.instructions import Free, Instruction, Land, Reoffer
 from duecast.mover.core.intake import Intake
 from duecast.mover.core.last_calls import LastCalls
+from duecast.mover.core.readers import Readers
 from duecast.mover.core.schedule import Schedule
 from duecast.mover.core.space import Footprint, StoreSpace
 from duecast.mover.core.speedometer import Speedometer
@@ -78,6 +79,7 @@ class MoverCore:
         self._out: list[Instruction] = []
         self.intake = Intake(list(neighbours), settings, self.stocks, self._out, now_s)
         self.callers = Callers(settings)
+        self.readers = Readers()
         self.turns = Turns(self._due_s, self.timing.blocked_s)
         self.space, self.speedometer = StoreSpace(), Speedometer()
         self.movers: tuple[str, ...] = ()
@@ -134,6 +136,8 @@ class MoverCore:
         self._booked = {duty.dataset.id: duty.promises for duty in orders.duties if duty.promises and duty.booked}
         self._order_jobs(now_s)
         self.last_calls.watch(orders.duties)
+        if self.readers.update(orders):
+            self._out.append(Reoffer())
         self._tidy(orders)
         self.intake.order(self._pulls(orders), self.leader_s(now_s), now_s)
         self._schedule.update(self.leader_s(now_s))

@@ -59,6 +59,7 @@ if TYPE_CHECKING:
 FORMAT = "format-1"
 CREW, ARRIVED = "crew", "arrived"
 MAX_NOTICES = 64
+_FOLDERS = "datasets", "replicas", "removed", "scrap"
 _REMOVED = "removed@"
 """A replica that is renamed to this, and its own name, in its dataset's folder has been removed, whatever follows."""
 
@@ -70,7 +71,7 @@ def locked(folder: Path, *, shared: bool) -> Iterator[Path]:
         # Recovery discards what it cannot read, so it must never see what a later version wrote.
         if others := {path.name for path in folder.glob("format-*")} - {FORMAT}:
             raise Invalid("store", f"{folder} has {max(others)}, and this mover reads {FORMAT}")
-        for name in "datasets", "replicas", "removed", "scrap":
+        for name in _FOLDERS:
             (folder / name).mkdir(parents=True, exist_ok=True)
         (folder / FORMAT).touch()
         sync_path(folder)
@@ -198,20 +199,23 @@ class DiskStore:
                 sync_path(copy.folder.parent)
                 self._load_copy(dataset, manifest)
             if dataset not in self._copies:
-                with self.scratch() as draft:
-                    draft.mkdir()
-                    for name, data in (
-                        ("manifest", manifest.encode()),
-                        ("held", bytes(2 * -(-copy.dataset.chunks // 8) + 1)),
-                    ):
-                        with opened(draft / name, os.O_WRONLY | os.O_CREAT) as file:
-                            write_all(file, data, 0)
-                            os.fsync(file)
-                    sync_path(draft)
-                    draft.rename(copy.folder)
-                sync_path(copy.folder.parent)
+                self._make_folder(copy)
                 self._enter(copy)
             return self._copies[dataset]
+
+    def _make_folder(self, copy: DiskCopy) -> None:
+        with self.scratch() as draft:
+            draft.mkdir()
+            for name, data in (
+                ("manifest", copy.manifest.encode()),
+                ("held", bytes(2 * -(-copy.dataset.chunks // 8) + 1)),
+            ):
+                with opened(draft / name, os.O_WRONLY | os.O_CREAT) as file:
+                    write_all(file, data, 0)
+                    os.fsync(file)
+            sync_path(draft)
+            draft.rename(copy.folder)
+        sync_path(copy.folder.parent)
 
     def publish(self, path: str, name: str | None, chunk_bytes: int, symlinks: Symlinks = "keep") -> Copy:
         with self.scratch() as listing:
@@ -296,18 +300,31 @@ class DiskStore:
 
     def sweep(self) -> None:
         """What cannot be deleted holds up nothing else, and is tried again the next time."""
-        jobs: list[Callable[[], None]] = [partial(self._retry_removal, each) for each in list(self._half_removed)]
-        jobs += [partial(self._delete_removed, folder) for folder in (self._folder / "removed").iterdir()]
-        jobs += [partial(self._delete_scrap, path) for path in list(self._scrap)]
-        jobs += [self._buckets.sweep] if self._buckets else []
         failure = None
-        for job in itertools.takewhile(lambda _: not self._closed.is_set(), jobs):
+        for job in itertools.takewhile(lambda _: not self._closed.is_set(), self._sweeping_jobs()):
             try:
                 job()
             except OSError as error:
                 failure = error
         if failure:
             raise failure
+
+    def _sweeping_jobs(self) -> Iterator[Callable[[], None]]:
+        yield self._restore_folders
+        yield from [partial(self._retry_removal, dataset) for dataset in list(self._half_removed)]
+        yield from [partial(self._delete_scrap, path) for path in list(self._scrap)]
+        yield from [self._buckets.sweep] if self._buckets else []
+        yield from [partial(self._delete_removed, folder) for folder in (self._folder / "removed").iterdir()]
+
+    def _restore_folders(self) -> None:
+        """Makes again what has been deleted under a running mover. The chunks that it lost are noticed as damage."""
+        for name in _FOLDERS:
+            (self._folder / name).mkdir(exist_ok=True)
+        for dataset in self._copies.keys() - os.listdir(self._folder / "datasets"):  # noqa: PTH208 (it is far quicker)
+            with self._lock:
+                if (copy := self._copies.get(dataset)) and not look_up(copy.folder):
+                    self._make_folder(copy)
+                    copy.save_again()
 
     def _retry_removal(self, dataset: str) -> None:
         with self._lock:

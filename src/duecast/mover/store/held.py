@@ -165,6 +165,12 @@ class HeldChunks:
             )  # even if the disk refuses to note it
             self._save(*self._held)
 
+    def save_again(self) -> None:
+        """Writes its bookkeeping into a new folder, since the old one was deleted."""
+        with self._lock:
+            self._home.save_again()
+            self._save(*self._held)
+
     def retire(self) -> None:
         """Its folder may soon be another copy's, so work that is still under way must not note anything there."""
         with self._lock:

@@ -137,6 +137,10 @@ class Home:
     def forget_replica(self) -> None:
         self._save(list(self._trees)[1:])
 
+    def save_again(self) -> None:
+        if self._trees:
+            self._save(list(self._trees))
+
     def _save(self, origins: list[str]) -> None:
         if origins:
             replace_file(self._folder / "origin", os.fsencode("\0".join(origins)))

@@ -22,6 +22,10 @@ class LeadCopy(SharedCopy):
         super().load()
         self.look()
 
+    def save_again(self) -> None:
+        super().save_again()
+        self.look()
+
     def look(self) -> None:
         with self._lock:
             self.check_in_use()

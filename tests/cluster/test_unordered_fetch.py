@@ -1,0 +1,53 @@
+"""A site that has been broken into has a good certificate, and may know any dataset's id. That must get it nothing."""
+
+import asyncio
+
+import pytest
+from aiohttp import ClientSession
+
+from duecast.config import load_cluster
+from duecast.lab import Lab
+from duecast.model.api import Submission
+from duecast.model.dataset import Dataset
+from duecast.mover import protocol
+from duecast.mover.dialer import Dialer
+from duecast.mover.protocol import MANIFEST, Ask, Have, Pace, Piece, Refusal, Watch
+from tests.cluster.fixtures import RATE_BPS, Labs, backbone, eventually, publish_noise
+
+pytestmark = pytest.mark.cluster
+
+
+def what_a_gives(lab: Lab, site: str, dataset: Dataset) -> set[type]:
+    """The kinds of message that come back when a site asks `a` for the manifest and a chunk, by hand."""
+
+    async def ask() -> set[type]:
+        async with ClientSession() as session, asyncio.timeout(20):
+            dialer, kinds, ended = Dialer(load_cluster(lab.layout.daemons_file), site, session), set[type](), 0
+            async with await dialer.neighbour("a", "/v1/link") as link:
+                asks = Ask(1, dataset.id, MANIFEST, 0), Ask(2, dataset.id, 0, 0)
+                for message in Pace(RATE_BPS), Watch((dataset.id,)), *asks:
+                    await link.send_bytes(protocol.encode(message))
+                while ended < len(asks):
+                    answer = protocol.decode(protocol.TO_RECEIVER, await link.receive_bytes())
+                    kinds.add(type(answer))
+                    ended += isinstance(answer, Refusal) or (isinstance(answer, Piece) and answer.last)
+            return kinds
+
+    return asyncio.run(ask())
+
+
+@pytest.mark.parametrize("movers", [1, 2])
+def test_a_site_gets_only_what_it_has_been_ordered_to_fetch(labs: Labs, movers: int) -> None:
+    lab = labs.start(backbone("a-b a-c"), shaped=False, controllers=1, members=1, movers={"a": movers})
+    dataset = publish_noise(lab, "a", "secret", 50_000_000)
+    lab.daemons.kill("c")
+    assert what_a_gives(lab, "c", dataset) == {Refusal}
+
+    request = lab.client.submit(Submission(dataset=dataset.id, destinations=("b",), within_s=600))
+    eventually(lambda: any(lab.layout.store("b").rglob(dataset.id)), 30, "the start of the copy")
+    lab.daemons.kill("b")
+    assert what_a_gives(lab, "b", dataset) == {Have, Piece}
+    assert what_a_gives(lab, "c", dataset) == {Refusal}
+
+    lab.client.cancel(request.id)
+    eventually(lambda: what_a_gives(lab, "b", dataset) == {Refusal}, 10, "the end of the right to fetch")
