@@ -31,7 +31,8 @@ def what_a_gives(lab: Lab, site: str, dataset: Dataset) -> set[type]:
                     answer = protocol.decode(protocol.TO_RECEIVER, await link.receive_bytes())
                     kinds.add(type(answer))
                     ended += isinstance(answer, Refusal) or (isinstance(answer, Piece) and answer.last)
-            return kinds
+        await asyncio.sleep(0.25)  # asyncio ends TLS connections in the background, and offers no way to wait
+        return kinds
 
     return asyncio.run(ask())
 

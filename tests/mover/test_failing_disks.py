@@ -129,7 +129,11 @@ def replace_with_zeros(path: Path) -> None:
 
 
 def swap_for(make: Callable[[Path], object]) -> Callable[[Path], object]:
-    return lambda path: (path.unlink(), make(path))
+    def swap(path: Path) -> None:
+        path.unlink()
+        make(path)
+
+    return swap
 
 
 HOLES: dict[str, Callable[[Path], object]] = {

@@ -248,7 +248,7 @@ def test_a_busy_site_hears_of_a_distant_promise_soon_and_of_a_near_one_at_once()
     assert len(stage.orders["b"].duties) == 1002
 
 
-@pytest.mark.parametrize(("within_s", "ordered"), [(120, {"b", "c"}), (4000, set())])
+@pytest.mark.parametrize(("within_s", "ordered"), [(120, {"a", "b", "c"}), (4000, set())])
 def test_a_yes_that_is_due_soon_is_ordered_by_the_commit_that_saves_it(within_s: float, ordered: set[str]) -> None:
     stage = Stage("a-b b-c")
     stage.now_s += 40

@@ -1,4 +1,4 @@
-"""Each file system call of a replica's life fails in turn, once or for a while. Nothing is lost, and nothing is wrong."""
+"""Each file system call of a replica's life fails in turn, once or for a while. Nothing is lost or wrong."""
 
 import errno
 import itertools

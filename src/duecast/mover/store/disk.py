@@ -240,14 +240,14 @@ class DiskStore:
         own.retire()
         if self._buckets:
             self._buckets.release(own.folder)
-        if own.has_replica and not own.in_bucket:
+        if own.has_replica and not own.in_bucket and look_up(own.folder):  # or an earlier attempt got past this
             name = Path(own.location).name
             replica, namesakes = self._folder / "replicas" / name, self._namesakes[own.dataset.folder]
             if any(other is not own and other.home.has_written_to(name) for other in namesakes):
                 pass  # an earlier version let two datasets share a folder
             elif spared := self._originals_in(name, own):  # they must stay where they are throughout
                 prune(replica, own.folder / "listing", own.manifest, self._displacer(name), spared)
-            elif look_up(replica):
+            elif look_up(replica) and not look_up(own.folder / (_REMOVED + name)):
                 move_folder(replica, own.folder / (_REMOVED + name))
                 sync_path(replica.parent)
         if look_up(own.folder):
