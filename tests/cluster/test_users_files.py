@@ -24,13 +24,12 @@ from duecast.model.settings import Settings
 from tests.cli.running import Shell
 from tests.cluster.fixtures import Labs, backbone, eventually
 from tests.cluster.witness import events
+from tests.mover.trees import TWINS, twin
 
 pytestmark = pytest.mark.cluster
 
 Edit = Callable[[Path], object]
 PRECIOUS = "a week of somebody's work"
-TWINS = "006866829", "005136208"
-"""Contents for which `twin` gives ids with the same first 12 digits. They were found by trying 45 million."""
 
 
 @pytest.fixture(scope="module")
@@ -139,12 +138,12 @@ def test_a_tree_that_was_published_at_the_destination_and_edited_since_is_not_th
     for number, (what, edit) in enumerate(EDITS.items()):
         for site in "bc":
             there = cp_a(source, lab.layout.root(site) / f"{name}-{number}")
-            twin = lab.client.publish(site, there)
+            same = lab.client.publish(site, there)
             edit(there)
             edited[there] = digest_tree(there)
-            assert not verified_first or lab.client.verify(twin.id, site).damaged_chunks, what
-        datasets[what] = lab.client.publish("a", source, twin.name)
-        assert datasets[what] == twin
+            assert not verified_first or lab.client.verify(same.id, site).damaged_chunks, what
+        datasets[what] = lab.client.publish("a", source, same.name)
+        assert datasets[what] == same
     ask_for_all(lab, datasets)
     for what, dataset in datasets.items():
         for site in "bc":
@@ -222,15 +221,6 @@ def test_a_replica_that_was_edited_and_published_is_neither_repaired_nor_removed
 def test_the_store_itself_cannot_be_published(lab: Lab, path: str) -> None:
     with pytest.raises(Invalid, match="store"):
         lab.client.publish("b", lab.layout.store("b") / path)
-
-
-def twin(top: Path, content: str) -> Path:
-    top.mkdir()
-    (top / "number").write_text(content)
-    for path, mode in (top / "number", 0o644), (top, 0o755):
-        path.chmod(mode)
-        os.utime(path, ns=(0, 0))
-    return top
 
 
 @pytest.mark.parametrize("site", "bc")

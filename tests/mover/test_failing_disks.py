@@ -9,6 +9,7 @@ import io
 import os
 import shutil
 from collections.abc import Callable
+from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
@@ -151,9 +152,16 @@ OTHER_HARMS: dict[str, Callable[[Path], object]] = {
 }
 
 
-@pytest.mark.parametrize("held", [CHUNKS // 2, CHUNKS + 1], ids=["half way", "whole"])
+HALF, WHOLE = CHUNKS // 2, CHUNKS + 1
+
+
 @pytest.mark.parametrize(
-    ("site", "harm"), [*(("b", harm) for harm in HOLES | OTHER_HARMS), *(("c", harm) for harm in HOLES)]
+    ("site", "harm", "held"),
+    [
+        *(("b", harm, held) for harm in HOLES | OTHER_HARMS for held in (HALF, WHOLE)),
+        *(("c", harm, HALF) for harm in HOLES),
+        *(("c", harm, WHOLE) for harm in HOLES | OTHER_HARMS),
+    ],
 )
 async def test_a_part_that_is_harmed_after_it_was_verified_does_not_land(
     idle_rig: Rig, site: str, harm: str, held: int
@@ -163,6 +171,26 @@ async def test_a_part_that_is_harmed_after_it_was_verified_does_not_land(
     await asyncio.sleep(0.02)  # a file's times may not change within one tick of the kernel's clock
     (HOLES | OTHER_HARMS)[harm](part(idle_rig, site))
     await lands_intact(idle_rig, site, dataset)
+
+
+@pytest.mark.parametrize("call", ["mkdir", "link", "fchmod", "fsync"])
+async def test_a_part_that_is_emptied_in_the_middle_of_the_landing_does_not_land(
+    idle_rig: Rig, monkeypatch: pytest.MonkeyPatch, call: str
+) -> None:
+    dataset, real = await publish(idle_rig, "b"), getattr(os, call)
+    await fetch(idle_rig, "b", dataset, WHOLE)
+    victims, landing = [part(idle_rig, "b")], idle_rig.folder / "b" / "scrap"
+
+    def harm_first(*arguments: Any, **options: Any) -> object:
+        if victims and (any(landing.iterdir()) or Path(str(arguments[0])).parent == landing):
+            with suppress(IndexError):  # syncs run on several threads
+                os.truncate(victims.pop(), 0)
+        return real(*arguments, **options)
+
+    await until(lambda: not any(landing.iterdir()))
+    monkeypatch.setattr(os, call, harm_first)
+    await lands_intact(idle_rig, "b", dataset)
+    assert not victims
 
 
 @pytest.mark.parametrize("is_landed", [False, True])

@@ -5,6 +5,18 @@ import random
 import stat
 from pathlib import Path
 
+TWINS = "006866829", "005136208"
+"""Contents for which `twin` gives ids with the same first 12 digits. They were found by trying 45 million."""
+
+
+def twin(top: Path, content: str) -> Path:
+    top.mkdir()
+    (top / "number").write_text(content)
+    for path, mode in (top / "number", 0o644), (top, 0o755):
+        path.chmod(mode)
+        os.utime(path, ns=(0, 0))
+    return top
+
 
 def awkward_tree(top: Path, tiny_files: int = 200) -> Path:
     noise = random.Random(2)

@@ -1,5 +1,6 @@
 """Bugs to plant in the real decisions. Each wraps one method, and names the promise that should notice."""
 
+import math
 from collections.abc import Callable
 from itertools import count
 from typing import Any, NamedTuple
@@ -15,7 +16,9 @@ from duecast.model.orders import Inventory, Orders
 from duecast.mover.core.instructions import LastCall
 from duecast.mover.core.state import MoverCore
 from duecast.mover.core.stock import Stock
+from duecast.mover.core.suspects import Suspects
 from duecast.mover.core.troubles import Troubles
+from duecast.mover.core.unsynced import UnsyncedChunks
 from duecast.planner.timetable.table import Timetable
 from tests.seeded.controller import Ledger
 
@@ -91,6 +94,20 @@ def _blame_the_destination(out: Output) -> Output:
     return out._replace(events=[guessed(each) if each.kind == "will_miss" else each for each in out.events])
 
 
+def _void_only_what_is_whole(real: Method, unsynced: UnsyncedChunks) -> Any:
+    written = unsynced._written_bytes.items()
+    half_written = {chunk: size for chunk, size in written if size < unsynced._dataset.bytes_in(1 << chunk)}
+    voided = real(unsynced)
+    unsynced._written_bytes.update(half_written)
+    return voided
+
+
+def _land_only_once(real: Method, core: MoverCore, dataset: str, now_s: float) -> None:
+    real(core, dataset, now_s)
+    if dataset in core._land_again_s:
+        core._land_again_s[dataset] = math.inf
+
+
 _KEYS = count()
 
 BUGS = {
@@ -138,6 +155,21 @@ BUGS = {
         "first_to_ask",
         lambda real, stock, chunks: real(Stock(stock.dataset, coming=stock.coming), chunks),
         ("no chunk is sent twice",),
+    ),
+    "a failed sync spares what is half written": Bug(
+        UnsyncedChunks, "void", _void_only_what_is_whole, ("held means durable",)
+    ).under("fail_syncs"),
+    "a write to a full disk counts": Bug(UnsyncedChunks, "void", lambda *_: 0, ("held means durable",)).under(
+        "fill_disk"
+    ),
+    "a landing on a full disk is not tried again": Bug(
+        MoverCore, "landing_ended", _land_only_once, ("it converges",)
+    ).under("fill_disk"),
+    "a short file goes unnoticed": Bug(Suspects, "look", lambda *_: False, ("complete means intact",)).under(
+        "shorten_file"
+    ),
+    "a sender is not told who may fetch": _orders(
+        lambda orders: replace(orders, readers={}), "no miss without a fault", "no warning without a fault"
     ),
     "the planner overbooks": Bug(
         Timetable,

@@ -17,6 +17,7 @@ from duecast.mover.core.troubles import MOST_KEPT
 from duecast.mover.protocol import MANIFEST, Ask, ToSender
 from tests.controller.state_machine.replicated import believed_holdings
 from tests.seeded.outages import Outage, Outages
+from tests.seeded.parts import File
 from tests.seeded.world import CONTROL, EPOCH_S, World
 
 LONGEST_WAIT_S = 10.0
@@ -209,6 +210,12 @@ class Checker:
         self._stored[site][stored.dataset.id] = stored
         self._holders[stored.dataset.id].add(site)
         self._note_landed(site, stored.dataset.id, stored.landed)
+
+    def confirmed(self, site: str, chunk: int, file: File) -> None:
+        self.require(not (file.dropped | file.dirty) >> chunk & 1, "held means durable", (site, chunk))
+
+    def landed(self, site: str, file: File) -> None:
+        self.require(not file.hollow, "complete means intact", (site, bin(file.hollow)))
 
     def freed(self, site: str, dataset: str) -> None:
         if (stored := self._stored[site].get(dataset)) is None:

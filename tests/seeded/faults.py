@@ -4,6 +4,7 @@ from collections.abc import Callable
 from functools import partial
 from typing import get_args
 
+from duecast.model.chunks import span
 from tests.seeded.cluster import Cluster
 from tests.seeded.controller import Controller, Point
 from tests.seeded.mover import Disk
@@ -26,6 +27,7 @@ class Faults:
         harmless = [self._failover, self._freeze_leader, self._lose_answers, self._reset_connection]
         harmful = [self._crash, self._freeze_mover, self._partition, self._garble_control, self._lose_ledger]
         harmful += [self._declared_loss, self._hidden_loss, self._spoil_disk, self._flip_bit, self._swap_disk]
+        harmful += [self._fail_syncs, self._fill_disk, self._shorten_file]
         # With every kind of fault in every trial, something would always excuse a miss. So each trial has a few.
         kinds = harmless + (harmful if self._rng.random() < 0.75 else [])
         self._kinds = self._rng.sample(kinds, self._rng.randint(1, min(6, len(kinds))))
@@ -199,9 +201,28 @@ class Faults:
             self._later(mover.wake, end)
 
     def _spoil_disk(self) -> None:
-        site = self._site()
         spoilt = ("disk full", "space_bytes", 0), ("disk slow", "write_s", 1.0), ("bad wire", "garbled_share", 0.3)
-        name, attribute, value = self._rng.choice(spoilt)
+        self._set_on_disk(*self._rng.choice(spoilt))
+
+    def _fail_syncs(self) -> None:
+        self._set_on_disk("syncs failing", "failing_sync_share", self._rng.choice((0.05, 0.3, 1.0)))
+
+    def _fill_disk(self) -> None:
+        self._set_on_disk("disk filled unseen", "failing_write_share", self._rng.choice((0.05, 0.3, 1.0)))
+
+    def _shorten_file(self) -> None:
+        """Somebody truncates a file that chunks are arriving in. The next write may make it as long as before."""
+        movers = self._cluster.movers.values()
+        partial_copies = [(m, each) for m in movers for each in m.disk.stored.values() if each.held and not each.kept]
+        if partial_copies and not self.healing:
+            mover, stored = self._rng.choice(partial_copies)
+            self._world.tell("file shortened", f"{stored.dataset.name} at {mover.name}")
+            file = mover.disk.files[stored.dataset.id]
+            file.cut_off |= span(self._rng.randrange(stored.held.bit_length()), stored.dataset.chunks)
+            file.touch()
+
+    def _set_on_disk(self, name: str, attribute: str, value: float) -> None:
+        site = self._site()
         if end := self._begin(name, site):
             disk = self._cluster.movers[site].disk
             self._later(partial(setattr, disk, attribute, getattr(disk, attribute)), end)

@@ -1,6 +1,8 @@
 """Imitates a mover's shell (duecast.mover.mover and what it starts) around the real MoverCore."""
 
+from collections import defaultdict
 from contextlib import ExitStack
+from copy import deepcopy
 from dataclasses import dataclass, field
 from functools import partial
 
@@ -11,10 +13,12 @@ from duecast.model.dataset import Dataset
 from duecast.model.orders import INVITATION, Inventory, Orders
 from duecast.mover.control import REPORT_GAP_S
 from duecast.mover.core.instructions import Free, HangUp, Land, LastCall, Reoffer, Send
+from duecast.mover.core.picker import ANY
 from duecast.mover.core.state import MoverCore, ReportStream
 from duecast.mover.core.stock import Claim, Stored
 from duecast.mover.protocol import MANIFEST, Have, Pong, Refusal
 from tests.seeded.checker import Checker
+from tests.seeded.parts import File, Parts
 from tests.seeded.sender import Filler, Piece, Sender, Wire
 from tests.seeded.world import CONTROL, End, Path, Process, World
 
@@ -32,6 +36,10 @@ class Disk:
     write_s: float = 0.01
     garbled_share: float = 0.0
     """Of the chunks that arrive."""
+    files: defaultdict[str, File] = field(default_factory=lambda: defaultdict(File))
+    failing_sync_share: float = 0.0
+    failing_write_share: float = 0.0
+    """Another program keeps filling the disk, so writes and landings fail though there seemed to be room."""
 
     @property
     def free_bytes(self) -> int:
@@ -41,7 +49,7 @@ class Disk:
         return max(0, self.space_bytes - sum(stored.dataset.bytes_in(stored.held) for stored in copies))
 
     def image(self) -> "Disk":
-        return Disk(dict(self.stored), dict(self.flipped), self.orders, set(self.originals))
+        return Disk(dict(self.stored), dict(self.flipped), self.orders, set(self.originals), files=deepcopy(self.files))
 
 
 class Mover(Process):
@@ -53,6 +61,7 @@ class Mover(Process):
         self.core = MoverCore(name, boot, world.neighbours[name], world.settings, self.clock_s)
         self._inlets: dict[str, End] = {}
         self._senders: dict[str, Sender] = {}
+        self._parts: dict[str, Parts] = {}
         self.control: End | None = None
         self._standby: End | None = None
         self._to_leader, self._stream, self._streams = ReportStream(), ReportStream(), ExitStack()
@@ -124,6 +133,7 @@ class Mover(Process):
                     self.checker.freed(self.name, dataset)
                     self.disk.stored.pop(dataset, None)
                     self.disk.flipped.pop(dataset, None)
+                    self._delete_parts(dataset)
                     self._tell_neighbours(dataset)
                 case Reoffer():
                     for sender in self._senders.values():
@@ -174,6 +184,11 @@ class Mover(Process):
         match message:
             case Piece(serial, sent_s, last, size_bytes):
                 claim = intake.piece(neighbour, serial, size_bytes, last=last, sent_s=sent_s, now_s=now_s)
+                if claim and claim.chunk != MANIFEST:
+                    fails = self._happens("write failed", self.disk.failing_write_share)
+                    self._parts_of(claim.stock.dataset).write(
+                        claim.chunk, claim.offset - size_bytes, size_bytes, fails=fails
+                    )
                 if claim and last:
                     self._written_s = max(self._written_s, self.world.now_s + self.disk.write_s)
                     self.after(self._written_s - self.world.now_s, partial(self._write, claim))
@@ -195,6 +210,7 @@ class Mover(Process):
 
     def publish(self, dataset: Dataset) -> None:
         self.disk.flipped.pop(dataset.id, None)
+        self._delete_parts(dataset.id)
         self.disk.originals.add(dataset.id)
         self._store(Stored(dataset, dataset.whole, landed=True, kept=True))
         self.core.published(dataset.id, self.clock_s)
@@ -202,7 +218,7 @@ class Mover(Process):
 
     def read(self, dataset: str, chunk: int) -> int:
         """The size of the chunk, or 0 if it cannot be served."""
-        if self.disk.flipped.get(dataset, 0) >> chunk & 1:
+        if (self.disk.flipped.get(dataset, 0) | self.disk.files[dataset].hollow) >> chunk & 1:
             self._verify(dataset)
         stored = self.disk.stored.get(dataset)
         return stored.dataset.bytes_in(1 << chunk) if stored and stored.held >> chunk & 1 else 0
@@ -217,7 +233,10 @@ class Mover(Process):
             self.core.trouble(self.checker.troubled(self.name))
         elif claim.chunk == MANIFEST:
             self._store(stored)
-        else:
+        elif self._parts_of(dataset).sync(
+            claim.chunk, fails=self._happens("sync failed", self.disk.failing_sync_share)
+        ):
+            self.checker.confirmed(self.name, claim.chunk, self.disk.files[dataset.id])
             self.world.counts["chunk resumed" if claim.resumed_bytes else "chunk"] += 1
             self._store(stored._replace(held=stored.held | 1 << claim.chunk))
         self.core.intake.settled(claim)
@@ -225,15 +244,33 @@ class Mover(Process):
         self._act()
 
     def _land(self, dataset: str) -> None:
-        self._verify(dataset)
-        if (stored := self.disk.stored[dataset]).held == stored.dataset.whole:
+        """There is no time to hash what is not suspect, though a flipped bit is always found."""
+        self._verify(dataset, self._parts_of(self.disk.stored[dataset].dataset).suspects())
+        stored = self.disk.stored[dataset]
+        if stored.held == stored.dataset.whole and not self._happens("landing failed", self.disk.failing_write_share):
+            self.checker.landed(self.name, self.disk.files[dataset])
+            self._delete_parts(dataset)
             self._store(stored._replace(landed=True, kept=True))
         self.core.landing_ended(dataset, self.clock_s)
         self._act()
 
-    def _verify(self, dataset: str) -> None:
+    def _happens(self, failure: str, share: float) -> bool:
+        if happens := bool(share) and self.world.rng.random() < share:
+            self.world.tell(failure, self.name)
+        return happens
+
+    def _parts_of(self, dataset: Dataset) -> Parts:
+        if dataset.id not in self._parts:
+            self._parts[dataset.id] = Parts(dataset, self.disk.files[dataset.id])
+        return self._parts[dataset.id]
+
+    def _delete_parts(self, dataset: str) -> None:
+        self._parts.pop(dataset, None)
+        self.disk.files.pop(dataset, None)
+
+    def _verify(self, dataset: str, in_parts: Chunks = ANY) -> None:
         stored = self.disk.stored[dataset]
-        if damaged := stored.held & self.disk.flipped.pop(dataset, 0):
+        if damaged := stored.held & (self.disk.flipped.pop(dataset, 0) | self.disk.files[dataset].hollow & in_parts):
             self.checker.damaged(self.name)
             self.core.trouble(self.checker.troubled(self.name))
         self._store(stored._replace(held=stored.held & ~damaged, landed=False) if damaged else stored)

@@ -17,6 +17,7 @@ MUST_HAPPEN = (
     *("struck in a replan", "struck between orders", "commit lost", "commit unacknowledged", "deposed"),
     *("mover killed", "mover frozen", "old disk", "empty disk", "disk full", "damage found"),
     *("warm takeover", "cold takeover"),
+    *("sync failed", "write failed", "landing failed", "file shortened"),
     *("message lost", "message late", "message repeated"),
 )
 

@@ -177,7 +177,7 @@ class Keeper:
     async def discard(self, copy: Copy, chunks: Chunks) -> None:
         """Damage seldom comes alone, so the rest of the copy is checked too."""
         await self._attempt(copy, "note damage to", on(self.threads.write, partial(copy.discard, chunks)))
-        self.check_soon(copy, copy.stored.held)
+        self.check_soon(copy, copy.stored.held | copy.unreadable)
 
     async def look_over(self, needed: set[str]) -> None:
         """Notices trees that were deleted, and chunks that are back: they may be the only ones there are."""

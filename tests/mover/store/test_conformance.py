@@ -14,7 +14,7 @@ from duecast.mover.store.buckets.client import Bucket
 from duecast.mover.store.interface import Copy, Damaged
 from duecast.mover.store.tree import Tree
 from tests.mover.store.media import CHUNK_BYTES, BucketSite, FolderSite, fill, lacking, land
-from tests.mover.trees import awkward_tree, describe, flip_bit
+from tests.mover.trees import TWINS, awkward_tree, describe, flip_bit, twin
 
 FILES = {
     name: random.Random(name).randbytes(size_bytes)
@@ -124,6 +124,42 @@ def test_a_damaged_replica_is_found_and_repaired(
     assert not copy.stored.landed
     assert site.files(land(site, original).location) == FILES
     assert not lacking(copy)
+
+
+def test_what_a_user_added_to_a_replica_outlasts_a_repair_and_a_removal(site: FolderSite, original: Copy) -> None:
+    copy, added = land(site, original), {"notes": b"mine", "a/b/more": b"mine too"}
+    for name, data in added.items():
+        site.put(f"{copy.location}/{name}", data)
+    site.delete(f"{copy.location}/large")
+    assert lacking(copy)
+    assert site.files(land(site, original).location) == FILES | added
+    site.store.remove(copy)
+    site.start()
+    site.store.sweep()
+    assert site.files(copy.location) == added
+
+
+def test_datasets_whose_folders_have_one_name_land_apart(site: FolderSite, other: FolderSite) -> None:
+    Path(other.root).mkdir()
+    sources = [other.store.publish(str(twin(Path(other.root, text), text)), "twin", CHUNK_BYTES) for text in TWINS]
+    assert len({source.stored.dataset.folder for source in sources}) == 1
+    first = land(site, sources[0])
+    site.start()
+    second = land(site, sources[1])
+    assert [site.files(copy.location) for copy in (first, second)] == [{"number": text.encode()} for text in TWINS]
+    site.start()
+    site.store.remove(site.store.create(first.manifest))
+    site.store.sweep()
+    assert (site.files(first.location), lacking(site.store.create(second.manifest))) == ({}, 0)
+
+
+def test_an_original_that_has_grown_is_not_the_dataset_but_still_has_all_its_chunks(site: FolderSite) -> None:
+    published = site.publish(FILES)
+    site.put(f"{site.root}/set/large", FILES["large"] + b"more")
+    assert not published.land(1.0)
+    assert published.land(1.0)
+    assert site.files(published.location) == FILES
+    assert site.files(f"{site.root}/set")["large"].endswith(b"more")
 
 
 def test_a_changed_original_is_not_served_and_never_repaired(site: FolderSite, other: FolderSite) -> None:

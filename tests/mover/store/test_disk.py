@@ -3,6 +3,7 @@ import itertools
 import os
 import shutil
 import threading
+import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
@@ -104,6 +105,45 @@ def test_a_file_that_changes_while_it_is_hashed_is_refused(
     monkeypatch.setattr(survey, "FolderTree", Meddled)
     with pytest.raises(Conflict, match="changed"):
         store.publish(str(root), None, CHUNK_BYTES)
+
+
+@pytest.mark.parametrize(
+    "meddle",
+    [
+        lambda top: flip_bit(top / "in" / "file", 0),
+        lambda top: (top / "new").touch(),
+        lambda top: (top / "in").chmod(0o700),
+    ],
+    ids=["edited with its time kept", "file added", "mode changed"],
+)
+def test_a_tree_that_changes_once_it_has_been_hashed_is_refused(
+    store: DiskStore, root: Path, monkeypatch: pytest.MonkeyPatch, meddle: Callable[[Path], None]
+) -> None:
+    def hash_and_meddle(hasher: survey.Hasher, tree: FolderTree) -> bytes:
+        hashes = real(hasher, tree)
+        time.sleep(0.02)  # a file's times may not change within one tick of the kernel's clock
+        meddle(root)
+        return hashes
+
+    (root / "in").mkdir(0o755)
+    (root / "in" / "file").write_bytes(b"before")
+    real = survey.Hasher.hashes
+    monkeypatch.setattr(survey.Hasher, "hashes", hash_and_meddle)
+    with pytest.raises(Conflict, match="changed"):
+        store.publish(str(root), None, CHUNK_BYTES)
+
+
+def test_a_followed_link_that_is_turned_outside_the_roots_leaks_nothing(store: DiskStore, root: Path) -> None:
+    for path in root / "blob", root.parent / "secret":
+        path.write_bytes(bytes(3 * BLOCK_BYTES))
+    (link := root / "tree" / "link").parent.mkdir()
+    link.symlink_to("../blob")
+    published = store.publish(str(link.parent), None, 10**9, "follow")
+    assert next(published.read(0))
+    link.unlink()
+    link.symlink_to("../../secret")
+    with pytest.raises(Damaged):
+        next(published.read(0))
 
 
 def test_the_end_of_a_large_damaged_chunk_is_never_given_out(store: DiskStore, root: Path) -> None:

@@ -113,13 +113,13 @@ class DiskCopy(HeldChunks):
             if enough():
                 break
             with self._lock:
-                self._parts.suspects &= ~(1 << chunk)
+                self._parts.suspects.clear(chunk)
             lost = 1 << chunk  # also if the hashing fails
             try:
                 lost = damaged_among(lost, self, self._parts.read)
             finally:
                 with self._lock:
-                    self._parts.suspects |= lost
+                    self._parts.suspects.chunks |= lost
             damaged |= lost
         return damaged
 
@@ -234,7 +234,9 @@ class DiskCopy(HeldChunks):
     def _check_again(self, check_s: float) -> Chunks:
         """Hashes what is suspect, and the pack and the listing, which are read anyway. The rest as time allows."""
         in_segments = (1 << self._parts.pack_offset // self.dataset.chunk_bytes) - 1
-        surely = self.dataset.whole & (~in_segments | self._suspects() | self._parts.chunks_not_filled())
+        with self._lock:
+            self._parts.look_for_changes()
+        surely = self.dataset.whole & (~in_segments | self._parts.suspects.chunks | self._parts.chunks_not_filled())
         others = list(members(self.dataset.whole & ~surely))
         random.shuffle(others)  # so that a few are likely to show damage that is widespread
         damaged = self._damaged_in_parts(members(surely))
@@ -243,11 +245,6 @@ class DiskCopy(HeldChunks):
         if damaged:  # it seldom comes alone
             damaged |= self._damaged_in_parts(members(self.dataset.whole & ~surely & ~damaged))
         return damaged
-
-    def _suspects(self) -> Chunks:
-        with self._lock:
-            self._parts.look_for_changes()
-            return self._parts.suspects
 
     def _gather(self) -> Chunks:
         """Copies what is good in a damaged tree to the parts. Returns the chunks that proved not to be."""

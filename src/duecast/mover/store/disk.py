@@ -313,8 +313,8 @@ class DiskStore:
         yield self._restore_folders
         yield from [partial(self._retry_removal, dataset) for dataset in list(self._half_removed)]
         yield from [partial(self._delete_scrap, path) for path in list(self._scrap)]
-        yield from [self._buckets.sweep] if self._buckets else []
         yield from [partial(self._delete_removed, folder) for folder in (self._folder / "removed").iterdir()]
+        yield from [self._buckets.sweep] if self._buckets else []
 
     def _restore_folders(self) -> None:
         """Makes again what has been deleted under a running mover. The chunks that it lost are noticed as damage."""

@@ -202,7 +202,7 @@ class HeldChunks:
 
     def _spare_for(self, chunk: int) -> Tree | None:
         """The spare to read a chunk from, if the tree has lost it. Where there are spares, this hashes the chunk."""
-        trees = self._home.trees
+        trees = [tree for at, tree in enumerate(self._home.trees) if not at or tree.in_bucket or tree.exists()]
         for tree in trees if len(trees) > 1 else ():
             if not damaged_among(1 << chunk, self, tree.read, block_bytes=tree.block_bytes):
                 return None if tree is trees[0] else tree

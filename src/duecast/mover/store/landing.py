@@ -82,9 +82,8 @@ class _Builder:
                 segment.chmod(0o600)
                 os.link(segment, entry.name, dst_dir_fd=folder)
                 with opened(segment, os.O_WRONLY) as file:
-                    if os.fstat(file).st_size < entry.size_bytes:
-                        raise Damaged(f"{str(segment)!r} is too short")
-                    os.ftruncate(file, entry.size_bytes)
+                    if os.fstat(file).st_size > entry.size_bytes:
+                        os.ftruncate(file, entry.size_bytes)
                     self._finish(file, entry)
         else:
             with opened(entry.name, os.O_WRONLY | os.O_CREAT | os.O_EXCL, folder) as file:

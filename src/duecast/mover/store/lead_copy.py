@@ -21,6 +21,7 @@ class LeadCopy(SharedCopy):
     def load(self) -> None:
         super().load()
         self.look()
+        self._parts.suspects.chunks = self._held.in_parts
 
     def save_again(self) -> None:
         super().save_again()
@@ -36,6 +37,7 @@ class LeadCopy(SharedCopy):
                 sync_path(self._arrived)
                 self._held = Held(self._held.in_parts | new & ~self._held.in_tree, self._held.in_tree)
                 self._unfolded = marks
+                self._parts.note_written_by_others(new, self._held.in_parts)
             if marks.bit_count() >= FOLD_AT:
                 self._save(*self._held)
 
@@ -72,11 +74,6 @@ class LeadCopy(SharedCopy):
             except Damaged:
                 damaged |= 1 << chunk
         return damaged or super()._gather()
-
-    def _suspects(self) -> Chunks:
-        """Other movers write to the parts, so a change says nothing. Holes and a sample have to do."""
-        super()._suspects()
-        return 0
 
     def _delete_parts(self) -> None:
         if any(path.exists() for path in self._parts.paths()[:-1]):

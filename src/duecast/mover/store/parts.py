@@ -1,10 +1,6 @@
-"""The chunks that a site has fetched: a sparse file for each segment, each TiB of the pack, and the listing.
+"""The chunks that a site has fetched: a sparse file for each segment, each TiB of the pack, and the listing."""
 
-There is no time to hash a large dataset again when it lands. So each part's inode, size and times are noted after
-every write. If they have changed by the next look, somebody else has been at it, and its chunks are *suspect*: they
-must be hashed before they land. After a restart, all are.
-"""
-
+import errno
 import itertools
 import os
 import stat
@@ -13,7 +9,8 @@ from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import NamedTuple
 
-from duecast.model.chunks import Chunks, span
+from duecast.model.chunks import Chunks, runs, span
+from duecast.mover.core.suspects import Suspects
 from duecast.mover.core.unsynced import UnsyncedChunks
 from duecast.mover.manifest import Manifest, slices
 from duecast.mover.store.files import FILE, delete_tree, evict, look_up, opened, read_exactly, sync_path, write_all
@@ -36,6 +33,20 @@ class _Stamp(NamedTuple):
         return cls(found.st_ino, found.st_size, found.st_mtime_ns, found.st_ctime_ns) if found else None
 
 
+def open_part(path: Path) -> int:
+    """For writing. Whatever has taken its place is deleted, since only the store has any business in that folder."""
+    flags = os.O_WRONLY | os.O_CREAT | os.O_NOFOLLOW | os.O_NONBLOCK
+    try:
+        return os.open(path, flags, 0o600)
+    except PermissionError:
+        path.chmod(0o600)  # a landing that was cut short has made it read-only
+    except OSError as error:
+        if error.errno not in (errno.ELOOP, errno.EISDIR, errno.ENXIO):
+            raise
+        delete_tree(path)
+    return os.open(path, flags, 0o600)
+
+
 class Parts:
     """Its owner holds a lock around every call but `read`."""
 
@@ -47,10 +58,9 @@ class Parts:
         self.pack_offset = self.starts[self._segments]
         self.listing = self.path(self._last)
         self.unsynced = UnsyncedChunks(manifest.dataset())
-        self.suspects: Chunks = 0
+        self.suspects = Suspects[_Stamp]()
         self._files: dict[int, int] = {}
         """Each part stays open until it is synced: only a descriptor that wrote is sure to hear of a failure."""
-        self._stamps: dict[int, _Stamp | None] = {}
         self._named: set[int] = set()  # parts whose entry in the folder is known to be durable
 
     def path(self, part: int) -> Path:
@@ -72,11 +82,11 @@ class Parts:
         with self._voiding_on_failure():
             self.look_for_changes(part for part, _, _ in ranges)
             if not offset:
-                self.suspects &= ~(1 << chunk)
+                self.suspects.clear(chunk)
             for part, start, length in ranges:
                 file = self._open(part)
                 write_all(file, view[:length], start)
-                self._stamps[part], view = _Stamp.of(os.fstat(file)), view[length:]
+                self.suspects.stamps[part], view = _Stamp.of(os.fstat(file)), view[length:]
 
     def sync(self) -> None:
         with self._voiding_on_failure():
@@ -90,9 +100,8 @@ class Parts:
     def sync_files_of(self, chunks: Chunks) -> None:
         """For chunks that another process wrote. What a failed sync left only in memory is dropped."""
         self.sync()
-        for part in range(self._last + 1):
-            found = look_up(self.path(part)) if self._chunks_from(part, 0) & chunks else None
-            if found and stat.S_ISREG(found.st_mode):
+        for part in self._parts_with(chunks):
+            if (found := look_up(self.path(part))) and stat.S_ISREG(found.st_mode):
                 with self._voiding_on_failure(), opened(self.path(part), FILE) as file:
                     try:
                         os.fdatasync(file)
@@ -112,12 +121,17 @@ class Parts:
     def look_for_changes(self, parts: Iterable[int] | None = None) -> None:
         """Suspects the chunks of these parts, or of any, that are not as they were left."""
         for part in range(self._last + 1) if parts is None else parts:
-            if (stamp := _Stamp.of(look_up(self.path(part)))) != self._stamps.get(part):
-                self.suspects |= self._chunks_from(part, 0)
-                self._stamps[part] = stamp
+            if self.suspects.look(part, _Stamp.of(look_up(self.path(part))), self._chunks_from(part, 0)):
                 self._named.discard(part)
                 if part in self._files:  # what is open may no longer be the part
                     self.sync()
+
+    def note_written_by_others(self, chunks: Chunks, held: Chunks) -> None:
+        """While several movers write to a part, its stamp says nothing. So it is noted once the part is full."""
+        self.suspects.chunks &= ~chunks
+        for part in self._parts_with(chunks):
+            if not self._chunks_from(part, 0) & ~held:
+                self.suspects.stamps[part] = _Stamp.of(look_up(self.path(part)))
 
     def chunks_not_filled(self) -> Chunks:
         """The chunks of each segment from its first hole on, or from where it ends too soon. It reads no data."""
@@ -132,7 +146,7 @@ class Parts:
     def require_unchanged(self, parts: Iterable[int] | None = None) -> None:
         """Raises Damaged if one of these parts, or any, has changed since the last look."""
         for part in range(self._last + 1) if parts is None else parts:
-            now, before = _Stamp.of(look_up(self.path(part))), self._stamps.get(part)
+            now, before = _Stamp.of(look_up(self.path(part))), self.suspects.stamps.get(part)
             # The ctime is left out, since it also changes when the tree of an earlier attempt is swept away.
             if (now and now[:-1]) != (before and before[:-1]):
                 raise Damaged(f"{str(self.path(part))!r} was changed during the landing")
@@ -142,15 +156,26 @@ class Parts:
         """Lets a landing link a part and set its mode and time, without making it suspect."""
         self.require_unchanged([part])
         yield self.path(part)
-        self._stamps[part] = _Stamp.of(look_up(self.path(part)))
         self._named.discard(part)
+        if (
+            not (stamp := _Stamp.of(look_up(self.path(part))))
+            or stamp.size_bytes < self.starts[part + 1] - self.starts[part]
+        ):
+            raise Damaged(f"{str(self.path(part))!r} is too short")
+        self.suspects.stamps[part] = stamp
 
     def delete_all_but_listing(self) -> None:
         self.close()
         self.unsynced.void()
-        self._named, self._stamps = set(), {}
+        self._named, self.suspects = set(), Suspects()
         for path in self.paths()[:-1]:
             delete_tree(path)
+
+    def _parts_with(self, chunks: Chunks) -> set[int]:
+        ranges = (
+            (first * self._chunk_bytes, min(end * self._chunk_bytes, self.starts[-1])) for first, end in runs(chunks)
+        )
+        return {part for start, end in ranges for part, _, _ in slices(self.starts, start, end - start)}
 
     def _chunks_from(self, part: int, offset: int) -> Chunks:
         start, end = self.starts[part] + offset, self.starts[part + 1]
@@ -160,13 +185,7 @@ class Parts:
         if part not in self._files:
             if len(self._files) >= MAX_OPEN_PARTS:
                 self.sync()
-            path = self.path(part)
-            if part not in self._named and (found := look_up(path)):
-                if stat.S_ISREG(found.st_mode):
-                    path.chmod(0o600)  # a landing that was cut short may have made it read-only
-                else:
-                    delete_tree(path)
-            self._files[part] = os.open(path, os.O_WRONLY | os.O_CREAT | os.O_NOFOLLOW, 0o600)
+            self._files[part] = open_part(self.path(part))
         return self._files[part]
 
     @contextmanager
@@ -175,10 +194,10 @@ class Parts:
             yield
         except OSError:
             voided = self.unsynced.void()
-            self.suspects |= voided << 1 | voided >> 1  # a chunk shares its first and last page with its neighbours
+            self.suspects.chunks |= voided << 1 | voided >> 1  # a chunk shares a page with each of its neighbours
             for part, file in self._files.items():
                 evict(file)
                 with suppress(OSError):  # a write that failed halfway has changed the times, but nothing that is held
-                    self._stamps[part] = _Stamp.of(os.fstat(file))
+                    self.suspects.stamps[part] = _Stamp.of(os.fstat(file))
             self.close()
             raise

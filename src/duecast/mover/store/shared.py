@@ -27,6 +27,7 @@ from duecast.mover.store.disk import ARRIVED
 from duecast.mover.store.files import FOLDER, evict, opened, sync_path
 from duecast.mover.store.held import Held, Premises
 from duecast.mover.store.interface import Damaged, Overtaken
+from duecast.mover.store.parts import open_part
 from duecast.mover.store.spool import Spool, Spooled
 from duecast.mover.store.tree import walk_listing
 
@@ -133,9 +134,7 @@ class SharedCopy(DiskCopy):
             if part not in self._unsynced:
                 if len(self._unsynced) >= MOST_UNSYNCED:
                     self._sync_parts(self._take_parts())
-                if not os.access(path, os.W_OK) and path.exists():
-                    path.chmod(0o600)  # a landing that was cut short has made it read-only
-                self._unsynced[part] = os.open(path, os.O_WRONLY | os.O_CREAT | os.O_NOFOLLOW, 0o600)
+                self._unsynced[part] = open_part(path)
             spooled.copy_out(done_bytes, size_bytes, file := self._unsynced[part], start)
             if part < len(self.manifest.segments) and _has_landed(file, path):
                 self._restore(file, part)
