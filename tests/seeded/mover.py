@@ -66,6 +66,7 @@ class Mover(Process):
         self._standby: End | None = None
         self._to_leader, self._stream, self._streams = ReportStream(), ReportStream(), ExitStack()
         self._connected_s = self._heard_s = self._reported_s = self._written_s = 0.0
+        self._quiet_until_s = 0.0
         self._report_due = False
         checker.booted(name, disk.stored, disk.orders)
         for dataset in list(disk.stored):
@@ -257,6 +258,9 @@ class Mover(Process):
     def _happens(self, failure: str, share: float) -> bool:
         if happens := bool(share) and self.world.rng.random() < share:
             self.world.tell(failure, self.name)
+            if self.world.now_s > self._quiet_until_s:  # a real mover does not repeat itself either
+                self._quiet_until_s = self.world.now_s + self.world.settings.round_s
+                self.core.trouble(self.checker.troubled(self.name))
         return happens
 
     def _parts_of(self, dataset: Dataset) -> Parts:
