@@ -58,8 +58,8 @@ right. The receiver throws away what it got from a refused ask. One damaged chun
 A landing hashes the pack and the listing again, and large files for up to a quarter of the last call. Hashing all of
 200 TB again would break the promise that it was meant to protect.
 
-A tree is never written to, because it may be the user's original. Chunks that are fetched again lie beside it, and
-the next landing builds a new tree. An original that has gone missing is looked for again in every slot for as long as
+An original is never written to. Chunks that are fetched again lie beside a tree, and the next landing builds a new
+one. ([true-complete.md](true-complete.md) has what was wrong with this landing, and how a replica is repaired now.) An original that has gone missing is looked for again in every slot for as long as
 a request needs it: it may be the only copy, and a lost mount looks just like a deletion.
 
 ## A replica that is older than the request
