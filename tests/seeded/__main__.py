@@ -14,13 +14,14 @@ def main() -> bool:
     parser.add_argument("--seeds", type=int, default=1000, help="how many to run")
     parser.add_argument("--first", type=int, default=0, help="the first of them")
     parser.add_argument("--jobs", type=int, default=os.cpu_count())
+    parser.add_argument("--fault", help="only this kind, as named in faults.py, or `storage` for all that files suffer")
     options = parser.parse_args()
     if options.seed is not None:
-        outcome = run_trial(options.seed)
+        outcome = run_trial(options.seed, options.fault)
         print(*outcome.story, f"digest {outcome.digest}", sep="\n")
         return not outcome.failure
     began_s = time.monotonic()
-    failures, counts = run_trials(range(options.first, options.first + options.seeds), options.jobs)
+    failures, counts = run_trials(range(options.first, options.first + options.seeds), options.jobs, options.fault)
     for seed, failure in failures.items():
         print(f"seed {seed}: {failure}")
     print(", ".join(f"{kind} {count:,}" for kind, count in sorted(counts.items())))

@@ -12,6 +12,8 @@ from tests.seeded.outages import Outage
 from tests.seeded.users import Users
 from tests.seeded.world import CONTROL, Action, Path
 
+STORAGE = "storage"
+"""Stands for all the faults of files at once, beside one or two of the usual kinds."""
 LEASE_S = 2.0
 LONGEST_SLOTS = 3
 
@@ -27,11 +29,12 @@ class Faults:
         harmless = [self._failover, self._freeze_leader, self._lose_answers, self._reset_connection]
         harmful = [self._crash, self._freeze_mover, self._partition, self._garble_control, self._lose_ledger]
         harmful += [self._declared_loss, self._hidden_loss, self._spoil_disk, self._flip_bit, self._swap_disk]
-        harmful += [self._fail_syncs, self._fill_disk, self._shorten_file]
         # With every kind of fault in every trial, something would always excuse a miss. So each trial has a few.
         kinds = harmless + (harmful if self._rng.random() < 0.75 else [])
         self._kinds = self._rng.sample(kinds, self._rng.randint(1, min(6, len(kinds))))
-        if only:
+        if only == STORAGE:
+            self._kinds = [*self._kinds[:2], self._fail_syncs, self._fill_disk, self._shorten_file]
+        elif only:
             self._kinds = [getattr(self, f"_{only}")]
 
     @property

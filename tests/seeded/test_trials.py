@@ -8,6 +8,7 @@ from pathlib import Path
 import pytest
 
 from tests.seeded.bugs import BUGS, Bug
+from tests.seeded.faults import STORAGE
 from tests.seeded.trial import run_trial, run_trials
 
 SEEDS = range(300)
@@ -17,7 +18,6 @@ MUST_HAPPEN = (
     *("struck in a replan", "struck between orders", "commit lost", "commit unacknowledged", "deposed"),
     *("mover killed", "mover frozen", "old disk", "empty disk", "disk full", "damage found"),
     *("warm takeover", "cold takeover"),
-    *("sync failed", "write failed", "landing failed", "file shortened"),
     *("message lost", "message late", "message repeated"),
 )
 
@@ -27,6 +27,13 @@ def test_every_promise_holds_and_the_cluster_converges() -> None:
     failures, counts = run_trials(SEEDS, jobs=min(4, os.cpu_count() or 1))
     assert not failures
     assert not [kind for kind in MUST_HAPPEN if not counts[kind]]
+
+
+def test_every_promise_holds_with_failing_syncs_short_files_and_full_disks() -> None:
+    """To see what went wrong: python -m tests.seeded --fault storage --seed N"""
+    failures, counts = run_trials(range(80), min(4, os.cpu_count() or 1), STORAGE)
+    assert not failures
+    assert all(counts[kind] for kind in ("sync failed", "write failed", "landing failed", "file shortened"))
 
 
 def test_the_end_of_planned_maintenance_is_not_measured_as_a_loss() -> None:

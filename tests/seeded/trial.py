@@ -58,13 +58,13 @@ def run_trial(seed: int, only_fault: str | None = None) -> Outcome:
     return Outcome(seed, None, world.story, world.counts)
 
 
-def run_trials(seeds: range, jobs: int) -> tuple[dict[int, str], Counter[str]]:
+def run_trials(seeds: range, jobs: int, only_fault: str | None = None) -> tuple[dict[int, str], Counter[str]]:
     """The failures by seed, and how often each kind of thing happened."""
     warm_up()  # once, so that the workers find the kernels compiled
     failures: dict[int, str] = {}
     counts: Counter[str] = Counter()
     with ProcessPoolExecutor(jobs, get_context("spawn")) as pool:
-        for outcome in pool.map(run_trial, seeds, chunksize=5):
+        for outcome in pool.map(run_trial, seeds, itertools.repeat(only_fault), chunksize=5):
             counts += outcome.counts
             if outcome.failure:
                 failures[outcome.seed] = outcome.failure
