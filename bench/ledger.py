@@ -15,6 +15,7 @@ import zstandard
 
 from duecast.lab import Lab
 from duecast.ledger import Ledger, Term, etcd
+from duecast.ledger.member.rules import REMOVAL_S
 from tests.cluster.fixtures import SETTINGS, SQUARE
 from tests.ledger.harness import Members, saved, under_load
 from tests.ledger.scribe import scribe
@@ -158,12 +159,45 @@ async def chaos(members: Members, rounds: int = 40) -> None:
                     links.partition([name], one_way=chance.random() < 0.3)
                 else:
                     {"f": daemons.freeze, "r": daemons.restart}.get(step, daemons.kill)(name)
+            if chance.random() < 0.25:  # long enough for the absent to be removed, and then one more fault
+                await asyncio.sleep(REMOVAL_S + 3)
+                if daemons.running(victim) and disk_faults:
+                    disk_faults.pop()(victim)
+                    daemons.start(victim)
+                await asyncio.sleep(chance.random() * 8)
             links.heal()
             for name in members.names:
                 (daemons.wake if daemons.running(name) else daemons.start)(name)
             await load.progresses()
-            await members.voting(*members.names)
+            await members.settle_on(*members.names)
     print(f"{faults} faults, {len(load.acknowledged) // 2} commits acknowledged, {len(load.terms)} terms, none lost")
+
+
+async def healing(members: Members) -> None:
+    """One member's machine is gone for good. A second reboots, again and again, with each kind of disk."""
+    daemons, (gone, *rest) = members.lab.daemons, await members.leader_first()
+    async with under_load(members.lab.cluster) as load:
+        members.lab.links.partition([gone])  # a machine that is off refuses no connection
+        await members.kill(gone)
+        began_s = time.monotonic()
+        await members.settle_on(*rest)
+        print(f"the dead member was removed after {time.monotonic() - began_s:.1f} s")
+        for fault in daemons.kill, daemons.roll_back_disk, daemons.empty_disk:
+            waits_s = []
+            for second in (rest * 4)[:8]:
+                daemons.save_disk(second)
+                await load.progresses()
+                fault(second)
+                daemons.start(second)
+                began_s = time.monotonic()
+                await load.progresses(3)
+                waits_s.append(time.monotonic() - began_s)
+                await members.voting(*rest)
+                await members.settle_on(*rest)
+            print(
+                f"{fault.__name__}: writes went on after", " ".join(f"{wait_s:.1f}" for wait_s in sorted(waits_s)), "s"
+            )
+    print(f"{len(load.acknowledged) // 2} commits acknowledged, {len(load.terms)} terms, none lost")
 
 
 async def compression(_: Members) -> None:
@@ -181,10 +215,10 @@ async def compression(_: Members) -> None:
 
 
 async def main(wanted: Sequence[str]) -> None:
-    for part in commits, failover, etcd_leader, unhedged, far_apart, soak, chaos, compression:
+    for part in commits, failover, etcd_leader, unhedged, far_apart, soak, chaos, healing, compression:
         if not wanted or part.__name__ in wanted:
             print(f"== {part.__name__}", flush=True)
-            with Lab(SQUARE, SETTINGS) as lab:
+            with Lab(SQUARE, SETTINGS, members=int(os.environ.get("MEMBERS", "3"))) as lab:
                 members = Members(lab)
                 await members.start(*members.names)
                 try:

@@ -5,9 +5,12 @@ import subprocess
 import sys
 import time
 
+import msgspec
 import pytest
 
 from duecast.client import will_miss
+from duecast.controller.state_machine.records import FORMAT, ClusterRecord
+from duecast.ledger import Ledger
 from duecast.model.api import CapacityChange, Submission
 from duecast.model.errors import Unavailable
 from duecast.model.protocol import ANSWER_S
@@ -149,15 +152,15 @@ def test_a_leader_whose_date_is_minutes_off_promises_on_the_movers_time(labs: La
     assert not bugs(lab)
 
 
-def test_a_controller_whose_settings_contradict_the_ledger_says_so_and_stops(labs: Labs) -> None:
-    lab = labs.start(SQUARE, SETTINGS, shaped=False, controllers=1, members=1)
+async def test_a_controller_that_cannot_read_the_ledger_says_so_and_stops(labs: Labs) -> None:
+    lab = labs.make(SQUARE, SETTINGS, shaped=False, controllers=1, members=1)
     (name,) = lab.names.controllers
-    lab.client.submit(Submission(dataset=publish_noise(lab, "a", "x", 20_000_000).id, destinations=("d",), within_s=99))
-    lab.daemons.kill(name)
-    changed = lab.layout.folder / "changed.toml"
-    changed.write_text(lab.layout.daemons_file.read_text().replace('slot = "4s"', 'slot = "5s"'))
-    command = [sys.executable, "-m", "duecast.cli", "controller", name, "--cluster", str(changed)]
-    result = subprocess.run(command, capture_output=True, text=True, timeout=120)
+    lab.daemons.start(*lab.names.members)
+    async with Ledger(lab.cluster, name) as ledger:
+        later_format = msgspec.msgpack.encode(ClusterRecord(FORMAT + 1, SETTINGS.round_s))
+        await (await ledger.campaign()).commit({"cluster/format": later_format})
+    command = [sys.executable, "-m", "duecast.cli", "controller", name, "--cluster", str(lab.layout.daemons_file)]
+    result = await asyncio.to_thread(subprocess.run, command, capture_output=True, text=True, timeout=120)
     assert result.returncode
-    assert "settings.slot" in result.stderr.splitlines()[-1]
+    assert f"format {FORMAT + 1}" in result.stderr.splitlines()[-1]
     assert "Traceback" not in result.stderr

@@ -1,6 +1,7 @@
 """Real members under a write load that remembers what was acknowledged."""
 
 import asyncio
+import json
 import os
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Mapping
@@ -12,7 +13,9 @@ from duecast.config import Cluster
 from duecast.lab import Lab
 from duecast.ledger import Deposed, Ledger
 from duecast.ledger.etcd import Etcd, Json
+from duecast.ledger.member.store import Store
 from duecast.model.errors import Unavailable
+from duecast.model.protocol import RECOVERY_KEY
 
 SETTLE_S = 45.0
 """For what has no promised time, on a busy machine."""
@@ -54,6 +57,17 @@ class Members:
             with suppress(Unavailable):
                 return await etcd.ask(self._addresses[name], "maintenance/status")
         return None
+
+    async def settle_on(self, *names: str) -> None:
+        """Waits until each of these has noted on its disk that they alone are the voters."""
+
+        async def settled() -> bool:
+            notes = [Store(self.lab.cluster, name).data / "settled" for name in names]
+            with suppress(FileNotFoundError):
+                return all(set(json.loads(note.read_text())["names"]) == set(names) for note in notes)
+            return False
+
+        await until(settled, f"the settling of {names}")
 
     async def leader_first(self) -> list[str]:
         await self.voting(*self.names)
@@ -122,7 +136,9 @@ class Load:
     def compare(self, found: Mapping[str, bytes]) -> None:
         self.lost |= {key for key, value in self.acknowledged.items() if found.get(key) != value}
         self.lost |= {
-            f"the other half of {key}" for key in found if not {key[:-1] + end for end in "ab"} <= found.keys()
+            f"the other half of {key}"
+            for key in found.keys() - {RECOVERY_KEY}
+            if not {key[:-1] + end for end in "ab"} <= found.keys()
         }
 
     async def progresses(self, commits: int = 20) -> None:

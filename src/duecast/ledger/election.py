@@ -13,13 +13,14 @@ from typing import Protocol, Self
 
 from duecast.config import Cluster
 from duecast.ledger import layout
-from duecast.ledger.etcd import Etcd, created_at, equals, get, put
+from duecast.ledger.etcd import Etcd, created_at, delete, equals, get, put
 from duecast.ledger.layout import Changes, Entry, Keys, Position, Unreadable
 from duecast.ledger.lease import Lease
 from duecast.ledger.mirror import Mirror
 from duecast.ledger.term import Term
 from duecast.ledger.writer import Writer, appending
 from duecast.model.errors import Unavailable
+from duecast.model.protocol import RECOVERY_KEY
 
 _POLL_S = 0.1
 _HEAD_START_S = 0.5
@@ -53,6 +54,8 @@ class Ledger:
         self._mirror = Mirror(self._etcd, self._keys)
         self._term: Term | None = None
         self._seen_leader: str | None = None
+        self._forced: bytes | None = None
+        """The date of a forced recovery that no leader has put in the map yet."""
         self._reachable = True
         self._reading = asyncio.Lock()
 
@@ -130,7 +133,8 @@ class Ledger:
         """Catches up. True if nobody leads, and None if the ledger cannot be read."""
         keys = self._keys
         try:
-            leader, head = await self._etcd.read(get(keys.leader), get(keys.head))
+            leader, head, forced = await self._etcd.read(get(keys.leader), get(keys.head), get(keys.forced))
+            self._forced = forced.get(keys.forced)
             self._seen_leader = leader[keys.leader].decode().partition(" ")[0] if leader else None
             await self._mirror.catch_up(layout.decode_head(head[keys.head]) if head else Position())
         except Unavailable as error:
@@ -144,14 +148,17 @@ class Ledger:
     async def _stand(self) -> Term | None:
         keys, start = self._keys, self._mirror.position
         # Movers refuse a lower term than they have seen. The clock keeps terms rising even if the ledger goes back.
-        entry = Entry(start, start.after(b"", max(start.term + 1, int(time.time()))))
+        changes = {RECOVERY_KEY: self._forced} if self._forced else {}
+        batch = await layout.pack(changes) if changes else b""
+        entry = Entry(start, start.after(batch, max(start.term + 1, int(time.time()))), batch)
+        as_seen = equals(keys.forced, self._forced) if self._forced else created_at(keys.forced, 0)
         caught_up = equals(keys.head, layout.encode_head(start)) if start.offset else created_at(keys.head, 0)
         try:
             lease = await Lease.grant(self._etcd)
             claim = f"{self._name} {lease.number}".encode()
             outcome = await self._etcd.transact(
-                [created_at(keys.leader, 0), caught_up],
-                [put(keys.leader, claim, lease.number), *appending(keys, entry), get(keys.leader)],
+                [created_at(keys.leader, 0), caught_up, as_seen],
+                [put(keys.leader, claim, lease.number), *appending(keys, entry), delete(keys.forced), get(keys.leader)],
                 [get(keys.leader)],
             )
         except Unavailable as error:
@@ -159,7 +166,7 @@ class Ledger:
             return None
         if outcome.ranges[0].get(keys.leader) != claim:
             return None
-        self._mirror.advance(entry, {})
+        self._mirror.advance(entry, changes)
         # Revisions repeat after a forced recovery, and the claim does not.
         fence = [created_at(keys.leader, outcome.created[keys.leader]), equals(keys.leader, claim)]
         return Term(self._mirror, Writer(self._etcd, keys, fence), lease, self._etcd, self._new_client())

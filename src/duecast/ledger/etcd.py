@@ -82,11 +82,11 @@ class Etcd:
                 attempt.cancel()
             await asyncio.gather(*attempts, return_exceptions=True)
 
-    async def ask(self, address: str, path: str) -> Json:
-        """Asks one member about itself."""
+    async def ask(self, address: str, path: str, body: Json | None = None, patience_s: float = 1.0) -> Json:
+        """Asks one member, and no other."""
         try:
-            async with asyncio.timeout(1):
-                return await self._post(address, path, b"{}", {})
+            async with asyncio.timeout(patience_s):
+                return await self._post(address, path, msgspec.json.encode(body or {}), {})
         except TimeoutError:
             raise Unavailable(f"{address}: no answer") from None
 

@@ -2,12 +2,14 @@
 
     leader                                 who leads; it vanishes with that controller's lease
     head                                   the format, and the position at which the log ends
+    forced                                 the date of a forced recovery, until a leader has put it in the map
+    removing                               the last etcd member whose removal was begun
     log/<offset>                           an entry: one batch of changes, or the count of its pages
     log-pages/<offset>/<term>/<n>
     snapshots/<offset>                     an entry whose batch is the whole map; the last one counts
     snapshots-pages/<offset>/<term>/<n>
 
-Pages mean nothing until their entry is written. A key other than the first two never gets a second value, and
+Pages mean nothing until their entry is written. A key of the log or of a snapshot never gets a second value, and
 is deleted only below a later snapshot, so a write that arrives twice or late does no harm.
 
 Offsets count stored bytes. A range of offsets is thus a read of bounded size, and the distance from the last
@@ -62,6 +64,7 @@ class Keys:
     def __init__(self, prefix: str) -> None:
         self._prefix = prefix
         self.leader, self.head, self.unused = f"{prefix}/leader", f"{prefix}/head", f"{prefix}/unused"
+        self.forced, self.removing = f"{prefix}/forced", f"{prefix}/removing"
 
     def entry(self, shelf: Shelf, offset: int) -> str:
         return f"{self._prefix}/{shelf}/{offset:020}"

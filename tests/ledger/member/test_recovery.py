@@ -7,6 +7,7 @@ from click.testing import CliRunner, Result
 
 from duecast.cli.main import main
 from duecast.ledger import Deposed, Ledger
+from duecast.model.protocol import RECOVERY_KEY
 from tests.ledger.harness import Members, saved, under_load
 from tests.programs import needs_real_etcd
 
@@ -56,10 +57,11 @@ async def test_after_a_recovery_that_loses_writes_the_old_history_never_returns(
         with pytest.raises(Deposed):
             await term.commit({"after the forgotten": b"1"})
         successor = await ledger.campaign()
-        assert successor.saved == {"kept": b"1"}
+        recovery = {RECOVERY_KEY: successor.saved[RECOVERY_KEY]}
+        assert successor.saved == {"kept": b"1"} | recovery
         assert successor.number > term.number
         await successor.commit({"new": b"1"})
 
     await loopback.kill(survivor)
     await loopback.start(first, second, survivor)
-    assert await saved(cluster) == {"kept": b"1", "new": b"1"}
+    assert await saved(cluster) == {"kept": b"1", "new": b"1"} | recovery

@@ -1,5 +1,6 @@
 import random
 import shutil
+from pathlib import Path
 
 import pytest
 
@@ -14,6 +15,10 @@ pytestmark = pytest.mark.cluster
 NOISE = random.Random(1).randbytes(4096)
 
 
+def log_end(data: Path) -> LogEnd | None:
+    return log.end if (log := wal.read_log(data)) else None
+
+
 async def test_the_end_is_where_etcd_says_and_a_torn_entry_does_not_count(single: Members) -> None:
     (name,), cluster = single.names, single.lab.cluster
     data = Store(cluster, name).data
@@ -23,7 +28,7 @@ async def test_the_end_is_where_etcd_says_and_a_torn_entry_does_not_count(single
         status = await single.status(name)
         assert status
         end = LogEnd(int(status["raftTerm"]), int(status["raftIndex"]))
-        assert wal.log_end(data) == end
+        assert log_end(data) == end
         await term.commit({"torn": NOISE})
         await single.kill(name)
 
@@ -31,7 +36,7 @@ async def test_the_end_is_where_etcd_says_and_a_torn_entry_does_not_count(single
     content = path.read_bytes()
     sector = (content.index(NOISE[:64]) // 512 + 2) * 512
     path.write_bytes(content[:sector].ljust(len(content), b"\0"))
-    assert wal.log_end(data) == end
+    assert log_end(data) == end
 
     shutil.rmtree(data / "member" / "snap")  # In a real power loss the torn entry was never applied to the database.
     await single.start(name)

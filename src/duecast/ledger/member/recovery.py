@@ -15,8 +15,7 @@ _RECOVERY_S = 60.0
 async def force_recovery(cluster: Cluster, name: str) -> None:
     """Makes this machine's waiting member the whole ledger. Writes that only the absent members hold are lost."""
     order = Store(cluster, name).recovery_order
-    async with Etcd(cluster, "ledger", name) as etcd:
-        peers = Peers(cluster, name, etcd)
+    async with Etcd(cluster, "ledger", name) as etcd, Peers(cluster, name, etcd) as peers:
         survey = await peers.survey()
         if await peers.have_quorum(survey):
             raise Conflict("the ledger has a quorum, and needs no recovery")
@@ -39,8 +38,9 @@ def _check(name: str, survey: Survey) -> None:
         raise Conflict(f"restart `duecast ledger` on {', '.join(running)} first, so that the logs can be compared")
     if not isinstance(survey[name], Waiting):
         raise Conflict(f"start `duecast ledger {name}` first")
-    logs = logs_of_waiting(survey)
-    if not logs:
-        raise Conflict("no member that answers has any data")
-    if logs.get(name) != logs[furthest(logs)]:
-        raise Conflict(f"{furthest(logs)} has a further log than {name}; recover there")
+    able = {other: state for other, state in survey.items() if isinstance(state, Waiting) and not state.removed}
+    logs = logs_of_waiting(able)
+    if not (best := furthest(able)):
+        raise Conflict("no member that answers has any data that it can run on")
+    if logs.get(name) != logs[best]:
+        raise Conflict(f"{best} has a further log than {name}; recover there")

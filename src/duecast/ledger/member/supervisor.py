@@ -3,19 +3,38 @@
 import asyncio
 import logging
 import time
+from collections import defaultdict
+from contextlib import suppress
 
 import msgspec
+from msgspec.structs import replace
 
 from duecast.config import Cluster
 from duecast.ledger.etcd import Etcd
+from duecast.ledger.layout import Keys
 from duecast.ledger.member import process, wal
-from duecast.ledger.member.peers import POLL_S, Peers
-from duecast.ledger.member.rules import Running, Survey, Verdict, Waiting, decide
-from duecast.ledger.member.store import Store
+from duecast.ledger.member.peers import POLL_S, SHUT, Peers
+from duecast.ledger.member.rules import (
+    MIN_VOTERS,
+    REMOVAL_S,
+    TERM_LEAP,
+    Running,
+    Survey,
+    Waiting,
+    are_agreed,
+    decide,
+    logs_of_waiting,
+    must_stop,
+)
+from duecast.ledger.member.store import Settled, Store
 from duecast.model.errors import Invalid, Unavailable
+from duecast.net.tasks import first_to_end
 
 _SHORT_RUN_S = 5.0
-_MOST_SHORT_RUNS = 10
+_MAX_SHORT_RUNS = 10
+_WATCH_S = 0.5
+_START_S = 20.0
+"""An etcd that has just started shows an old membership while it replays its log, for at most this long."""
 
 log = logging.getLogger(__name__)
 
@@ -24,14 +43,14 @@ async def run_member(cluster: Cluster, name: str, *, bootstrap: bool = False) ->
     """Runs until cancelled. `bootstrap` allows a new ledger, and only if every member is there and has no data."""
     store, program, short_runs = Store(cluster, name), process.find_etcd(), 0
     try:
-        async with store.locked() as lock, Etcd(cluster, "ledger", name) as etcd:
-            peers = Peers(cluster, name, etcd)
+        async with store.locked() as lock, Etcd(cluster, "ledger", name) as etcd, Peers(cluster, name, etcd) as peers:
             store.recovery_order.unlink(missing_ok=True)  # It was meant for another day.
-            while short_runs < _MOST_SHORT_RUNS:
-                how = await _Start(cluster, name, store, peers).wait_for_turn(bootstrap=bootstrap)
+            start = _Start(cluster, name, store, peers)
+            while short_runs < _MAX_SHORT_RUNS:
+                how = await start.wait_for_turn(bootstrap=bootstrap)
                 started_s = time.monotonic()
                 async with process.running(program, [*process.options(cluster, name), *how], lock) as child:
-                    await _watch(child, store, peers)
+                    await first_to_end(_outlive(child), _Run(name, store, peers).watch())
                 short_runs = short_runs + 1 if time.monotonic() - started_s < _SHORT_RUN_S else 0
                 await asyncio.sleep(short_runs * POLL_S)
     except OSError as error:
@@ -39,92 +58,153 @@ async def run_member(cluster: Cluster, name: str, *, bootstrap: bool = False) ->
     raise Unavailable(f"etcd has stopped {short_runs} times in a row just after starting; its own log says why")
 
 
-async def _watch(child: asyncio.subprocess.Process, store: Store, peers: Peers) -> None:
-    """Returns when etcd has stopped, or should."""
-    try:
-        async with asyncio.TaskGroup() as group:
-            joining = group.create_task(_come_to_vote(store, peers))
-            log.warning("etcd has stopped", extra={"status": await child.wait()})
-            joining.cancel()
-    except* Unavailable:
-        store.mark_learning()
-        log.warning("stopping: the quorum was lost before this member could vote")
+async def _outlive(child: asyncio.subprocess.Process) -> None:
+    log.warning("etcd has stopped", extra={"status": await child.wait()})
 
 
-async def _come_to_vote(store: Store, peers: Peers) -> None:
-    """A voter waits for a quorum however long that takes. A learner gives up, or it would be counted as a voter."""
-    while True:
-        try:
-            await peers.await_vote(before_promotion=store.mark_voting)
-        except Unavailable:
-            if store.learning.exists() or await peers.is_learner():
-                raise
-        else:
-            log.info("caught up, and voting")
-            return
+class _Run:
+    """The time during which a member's etcd is up."""
+
+    def __init__(self, name: str, store: Store, peers: Peers) -> None:
+        self._name, self._store, self._peers = name, store, peers
+        self._settled: frozenset[int] = frozenset()
+        self._is_open = False
+        """Controllers are known not to be shut out."""
+        self._absent_s: defaultdict[str, float] = defaultdict(float)
+
+    async def watch(self) -> None:
+        """Returns when etcd should stop."""
+        if self._store.learning.exists():
+            try:
+                await self._peers.await_promotion()
+            except Unavailable:
+                log.warning("stopping: the quorum was lost before this member could vote")
+                return
+            await asyncio.to_thread(self._store.keep_what_was_learnt)
+        started_s = looked_s = time.monotonic()
+        while True:
+            survey = await self._peers.survey()
+            passed_s, looked_s = min(2 * _WATCH_S, time.monotonic() - looked_s), time.monotonic()  # we may have paused
+            for name, state in survey.items():
+                self._absent_s[name] = 0.0 if state else self._absent_s[name] + passed_s
+            has_started = self._settled or looked_s - started_s > _START_S
+            if has_started and await self._has_lost_quorum(survey):
+                log.warning("stopping: there is no quorum, and only a recovery can bring one back")
+                return
+            with suppress(Unavailable):
+                await self._tend(survey)
+            await asyncio.sleep(_WATCH_S if self._is_open else POLL_S)
+
+    async def _has_lost_quorum(self, survey: Survey) -> bool:
+        if not must_stop(self._name, survey) or await self._peers.can_write(through_own=True):
+            return False
+        return must_stop(self._name, await self._peers.survey())
+
+    async def _tend(self, survey: Survey) -> None:
+        if not isinstance(view := survey[self._name], Running):
+            return None
+        if are_agreed(self._name, survey):
+            if view.voter_ids != self._settled:
+                return await self._settle(view)
+            if not self._is_open and len(view.voters) >= MIN_VOTERS:
+                await self._peers.let_controllers_in()
+                self._is_open = True
+        for name, member in view.members.items():
+            removable = len(view.voters) > MIN_VOTERS or not member.votes
+            if removable and self._absent_s[name] >= REMOVAL_S and await self._peers.leads():
+                await self._peers.remove(member.member_id)
+                log.warning("removed %s, which has been absent for %.0f s", name, self._absent_s[name])
+                break
+        return None
+
+    async def _settle(self, view: Running) -> None:
+        """The survey that showed agreement came first, so the write is committed by these voters alone."""
+        index = await self._peers.applied_index()
+        if await self._peers.can_write(through_own=True) and (await self._peers.survey())[self._name] == view:
+            await asyncio.to_thread(self._store.settle, Settled(view.voters, view.voter_ids, index))
+            voters = ", ".join(sorted(view.voters))
+            log.info("the voters are now %s" if self._settled else "caught up, and voting; the voters are %s", voters)
+            self._settled = view.voter_ids
+            await asyncio.sleep(_WATCH_S)  # so that the others have settled too before controllers are let in
 
 
 class _Start:
-    """The time during which a member's etcd is down."""
+    """The times during which a member's etcd is down."""
 
     def __init__(self, cluster: Cluster, name: str, store: Store, peers: Peers) -> None:
         self._cluster, self._name, self._store, self._peers = cluster, name, store, peers
+        self._keys = Keys(cluster.file.ledger.prefix)
         self._said = ""
         self._survey: Survey = {}
+        self._used_term = 0
+        self._waiting = Waiting(None)
 
     async def wait_for_turn(self, *, bootstrap: bool) -> list[str]:
         """Returns the options with which etcd may start."""
         while True:
-            waiting = await asyncio.to_thread(self._store.inspect)
-            async with self._peers.announcing(waiting):
-                how = await self._wait(waiting, bootstrap=bootstrap)
+            self._waiting = await asyncio.to_thread(self._store.inspect)
+            async with self._peers.announcing(lambda: self._waiting):
+                how = await self._wait(bootstrap=bootstrap)
             try:
                 return await self._rejoin() if how is None else how
             except Unavailable as error:
                 self._say(f"could not join: {error}")
                 await asyncio.sleep(POLL_S)
 
-    async def _wait(self, waiting: Waiting, *, bootstrap: bool) -> list[str] | None:
+    async def _wait(self, *, bootstrap: bool) -> list[str] | None:
         """Returns None if there is a quorum to join."""
         while True:
-            before = self._survey
-            survey = self._survey = {**await self._peers.survey(), self._name: waiting}
-            verdict = decide(self._name, survey, bootstrap=bootstrap)
+            survey = self._survey = {**await self._peers.survey(), self._name: self._waiting}
+            verdict = decide(self._name, survey, bootstrap=bootstrap, used_term=self._used_term)
             if verdict.step == "found":
                 self._say(f"founding: {verdict.reason}")
-                self._start_empty()
+                self._store.clear()
                 return process.founding(self._cluster)
             if await self._peers.have_quorum(survey):
                 return None
-            if waiting.log_end and self._store.recovery_order.exists():
-                self._say("forcing a recovery: this member's log becomes the whole ledger")
-                await asyncio.to_thread(wal.commit_everything, self._store.data, waiting.log_end)
-                self._store.recovery_order.unlink()
-                return ["--force-new-cluster"]
-            if verdict.step == "wait":
-                self._say(f"waiting: there is no quorum, and {verdict.reason}")
-            elif survey == before:  # A member that has just started shows an old membership while it replays its log.
-                return self._resume(verdict, survey)
-            await asyncio.sleep(2 * POLL_S)
+            if self._waiting.log_end and self._store.recovery_order.exists():
+                return await self._force(survey)
+            if verdict.step == "recover" and verdict.ballot:
+                self._say(f"recovering: {verdict.reason}")
+                if len(survey) < MIN_VOTERS:
+                    return self._resume()
+                return await self._recover(
+                    verdict.ballot.term, {self._keys.leader: b"%s %d" % (SHUT, verdict.ballot.term)}
+                )
+            self._say(f"waiting: there is no quorum, and {verdict.reason}")
+            ballot, vote = verdict.ballot if verdict.step == "stand" else None, self._waiting.vote
+            if verdict.step == "vote" and verdict.ballot and verdict.ballot != vote:
+                await asyncio.to_thread(self._store.vote, vote := verdict.ballot)
+            self._waiting = replace(self._waiting, ballot=ballot, vote=vote)
+            self._used_term = ballot.term if ballot else self._used_term
+            await asyncio.sleep(POLL_S)
 
-    def _resume(self, verdict: Verdict, survey: Survey) -> list[str]:
-        self._say(f"resuming: {verdict.reason}")
-        if verdict.step == "resume":
-            # Should the log be gone after all, etcd must fail, and not found a ledger of its own.
-            return process.joining({self._name: process.url(self._peers.own.peer_address)})
-        self._start_empty()
-        (view,) = (state for state in survey.values() if isinstance(state, Running))
-        return process.joining({name: member.peer_url for name, member in view.members.items()})
+    async def _force(self, survey: Survey) -> list[str]:
+        """On the operator's order. Controllers need not wait for a second voter, and learn that writes may be lost."""
+        self._say("forcing a recovery: this member's log becomes the whole ledger")
+        self._store.recovery_order.unlink()
+        votes = (state.vote.term for state in survey.values() if isinstance(state, Waiting) and state.vote)
+        term = max([*votes, *(end.term for end in logs_of_waiting(survey).values())]) + TERM_LEAP
+        # A backup may be older than earlier recoveries, whose logs must never count as further than this one.
+        term = max(term, int(time.time()) * TERM_LEAP)
+        return await self._recover(term, {self._keys.leader: None, self._keys.forced: b"%d" % (time.time() * 1000)})
 
-    def _start_empty(self) -> None:
-        self._store.clear()
-        self._store.mark_voting()
+    async def _recover(self, term: int, puts: dict[str, bytes | None]) -> list[str]:
+        assert self._store.log
+        await asyncio.to_thread(wal.make_sole_voter, self._store.data, self._store.log, term, puts)
+        self._store.forget_vote()
+        return self._resume()
+
+    def _resume(self) -> list[str]:
+        """Should the log be gone after all, etcd must fail, and not found a ledger of its own."""
+        return process.joining({self._name: process.url(self._peers.own.peer_address)})
 
     async def _rejoin(self) -> list[str]:
         self._say("joining as a learner: the others have a quorum")
         await self._peers.leave()
-        await asyncio.to_thread(self._store.clear)
-        return process.joining(await self._peers.enrol())
+        peer_urls = await self._peers.enrol()
+        await asyncio.to_thread(self._store.set_aside)
+        return process.joining(peer_urls)
 
     def _say(self, sentence: str) -> None:
         if sentence != self._said:
