@@ -177,10 +177,13 @@ class _LateDestination:
             for failure in warning.why.blockers if warning.why else ():
                 if not self._faults_behind(failure, warning.t, warning.t):
                     yield f"{str(failure)!r}, which was not so at {warning.t:.0f}"
-            for loss in warning.why.losses if warning.why else ():
+            losses = warning.why.losses if warning.why else ()
+            for loss in losses:
+                # The plan of a repair that another fault overtook at once was never ordered, and so is in no record.
+                overtook = any(0 < loss.since_s - earlier.since_s < self._grace_s for earlier in losses)
                 if not (faults := self._faults_behind(loss.failure, loss.since_s, warning.t)):
                     yield f"{str(loss.failure)!r}, which was not so at {loss.since_s:.0f}"
-                elif not any(map(self._touched, faults)):
+                elif not overtook and not any(map(self._touched, faults)):
                     yield f"{str(loss.failure)!r}, which took nothing that it relied on"
 
     def _faults_behind(self, failure: causes.Failure, since_s: float, told_s: float) -> list[Injection]:

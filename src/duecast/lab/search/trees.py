@@ -24,15 +24,19 @@ def write_tree(tree: Tree, root: Path, seed: int) -> None:
         folder = root / f"shelf-{folder_number // 100}" / f"folder {folder_number}"
         if not place:
             folder.mkdir(parents=True)
-        (folder / f"tiny-{number}").write_bytes(noise.randbytes(noise.randint(0, tree.tiny_bytes)))
+        (folder / _tiny_name(tree, number)).write_bytes(noise.randbytes(noise.randint(0, tree.tiny_bytes)))
     if tree.tiny_files:
         (root / "empty").mkdir()
-        (root / "link").symlink_to("shelf-0/folder 0/tiny-0")
+        (root / "link").symlink_to(f"shelf-0/folder 0/{_tiny_name(tree, 0)}")
     if tree.hole_bytes:
         with (root / "hole").open("wb") as file:
             file.truncate(tree.hole_bytes)
     for path in *root.glob("large-*"), root:
         os.utime(path, (_MTIME_S, _MTIME_S))
+
+
+def _tiny_name(tree: Tree, number: int) -> str:
+    return f"tiny-{number}".ljust(tree.name_length, "_")
 
 
 def digest_if_readable(root: Path) -> str | None:

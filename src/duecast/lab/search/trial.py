@@ -44,9 +44,17 @@ def run_trial(workload: Workload, folder: Path, *, shaped: bool = True) -> Verdi
     shutil.rmtree(folder, ignore_errors=True)
     folder.mkdir(parents=True)
     (folder / "workload.json").write_bytes(msgspec.json.encode(workload))
-    topology, settings, volumes = workload.topology, workload.settings, workload.volumes
     with (
-        Lab(topology, settings, folder / "lab", shaped=shaped, volumes=volumes, tenants=TENANTS) as lab,
+        Lab(
+            workload.topology,
+            workload.settings,
+            folder / "lab",
+            shaped=shaped,
+            space_bytes=workload.space_bytes,
+            movers=workload.movers,
+            volumes=workload.volumes,
+            tenants=TENANTS,
+        ) as lab,
         ProcessPoolExecutor(1, multiprocessing.get_context("spawn"), os.nice, (_NICENESS,)) as disk_work,
     ):
         users, crash = Users(lab, workload, disk_work), ""

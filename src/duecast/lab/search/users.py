@@ -20,17 +20,18 @@ from duecast.client import AsyncClient
 from duecast.lab.lab import Lab
 from duecast.lab.records import read_record
 from duecast.lab.search.trees import digest_if_readable, write_tree
-from duecast.lab.search.workload import LARGE_VOLUME, Ask, Tree, Workload
-from duecast.model.api import RequestView, Submission
+from duecast.lab.search.workload import Ask, Maintenance, Tree, Workload
+from duecast.model.api import CapacityChange, RequestView, Submission
 from duecast.model.dataset import Dataset
 from duecast.model.errors import Conflict, DuecastError, NotFound
 from duecast.model.events import Event
+from duecast.model.units import as_datetime
 
 T = TypeVar("T")
 
 MAX_CALLS = 32
 """Under way for each tenant, which is far below the limit at which the API may say that it is busy."""
-MAX_PUBLISH_S = 120.0
+MAX_HASHING_S = 120.0
 _NEWS = ("complete", "complete_late", "will_miss")
 
 
@@ -70,7 +71,7 @@ class Users:
             later = [tree for tree in self._workload.trees if tree.publish_s is not None]
             self._datasets |= {tree: asyncio.create_task(self._publish(tree)) for tree in later}
             work = [*self._datasets.values(), *(self._play(ask, self._zero_s) for ask in self._workload.asks)]
-            await asyncio.gather(*map(_unless_a_call_fails, work))
+            await asyncio.gather(*map(_unless_a_call_fails, [*work, *map(self._declare, self._workload.maintenance)]))
             following.cancel()
             await asyncio.wait([following])
         self._read_records()
@@ -90,10 +91,10 @@ class Users:
             await _sleep_until(self._zero_s + tree.publish_s)
 
         def publish(client: AsyncClient) -> Awaitable[Dataset]:
-            return asyncio.wait_for(client.publish(tree.site, self._path(tree), tree.name), MAX_PUBLISH_S)
+            return asyncio.wait_for(client.publish(tree.site, self._path(tree), tree.name), MAX_HASHING_S)
 
         # A small disk may be full of promised copies, and then has no room for the list of files.
-        legal = [] if self._workload.volumes[tree.site] == LARGE_VOLUME else [Conflict]
+        legal = [Conflict] if self._workload.has_small_disk(tree.site) else []
         what = f"publishing {tree.folder}"
         try:
             dataset = await self._call(what, tree.tenant, publish, *legal, may_be_slow=not tree.is_small)
@@ -118,6 +119,9 @@ class Users:
                 request = await self._submit(taken, replace(terms, destinations=offer.destinations))
         if request.promised_s is not None:
             await self._follow(ask, request, request.promised_s)
+        if ask.verifies_replicas:
+            for site in request.completed_s:
+                await self._verify(ask, dataset, site)
         if ask.removes_replicas:
             for site in request.completed_s:
                 await self._remove(dataset, site)
@@ -180,6 +184,18 @@ class Users:
         shown_s = next(r.t for r in request.readings for d in r.view.destinations if d.site == site and d.completed)
         digest = await self._on_disk(partial(digest_if_readable, path))
         request.replicas.append(Replica(site, shown_s, time.time(), digest))
+
+    async def _verify(self, ask: Ask, dataset: Dataset, site: str) -> None:
+        def verify(client: AsyncClient) -> Awaitable[object]:
+            return asyncio.wait_for(client.verify(dataset.id, site), MAX_HASHING_S)
+
+        await self._call(f"verifying {dataset.name} at {site}", ask.tree.tenant, verify, may_be_slow=True)
+
+    async def _declare(self, work: Maintenance) -> None:
+        await _sleep_until(self._zero_s + work.at_s)
+        start, end = (as_datetime(time.time() + work.notice_s + after_s) for after_s in (0, work.lasts_s))
+        change = CapacityChange(work.link.a, work.link.b, work.link.rate_bps, start, end)
+        await self._call(f"planning work on {change.a}-{change.b}", "admin", lambda client: client.declare(change))
 
     async def _remove(self, dataset: Dataset, site: str) -> None:
         asked_s, what = time.time(), f"removing {dataset.name} at {site}"

@@ -36,6 +36,8 @@ class Tree(Struct, frozen=True):
     tiny_bytes: int = 0
     """The most that a tiny file holds."""
     files_per_folder: int = 1000
+    name_length: int = 0
+    """Of each tiny file, at least."""
     hole_bytes: int = 0
     """The size of a sparse file, which takes long to hash and no time to make."""
     publish_s: float | None = None
@@ -61,9 +63,20 @@ class Ask(Struct, frozen=True):
     repeats_key: bool = False
     """Sends the submission again, as after a lost answer."""
     cancel_after_s: float | None = None
+    verifies_replicas: bool = False
     removes_replicas: bool = False
     then: "Ask | None" = None
     """Follows when this one is over, after its `at_s`."""
+
+
+class Maintenance(Struct, frozen=True):
+    """An operator plans a lower rate. That is refused if it would break a promise, so it excuses nothing."""
+
+    at_s: float
+    link: Link
+    """With the lower rate."""
+    notice_s: float
+    lasts_s: float
 
 
 class Workload(Struct, frozen=True):
@@ -71,10 +84,18 @@ class Workload(Struct, frozen=True):
     topology: Topology
     settings: Settings
     volumes: dict[str, Volume]
+    space_bytes: dict[str, int]
+    """For the sites that may use only part of their volume."""
+    movers: dict[str, int]
+    """For the sites that have several."""
     trees: list[Tree]
     asks: list[Ask]
+    maintenance: list[Maintenance]
     end_s: float
     """Requests that are not due by then are cancelled."""
+
+    def has_small_disk(self, site: str) -> bool:
+        return self.volumes[site] != LARGE_VOLUME or site in self.space_bytes
 
 
 def draw_workload(seed: int, *, short: bool = False) -> Workload:
@@ -86,7 +107,7 @@ class _Draw:
     def __init__(self, seed: int, short: bool) -> None:
         self._seed, self._short, self._random = seed, short, random.Random(seed)
         self._window_s, self._scale = (20.0, 0.1) if short else (40.0, 1.0)
-        self._rate_bps = 10**7 * (1 if short else self._random.choice((1, 1, 2, 4)))
+        self._rate_bps = 10**7 * (1 if short else self._random.choice((1, 1, 1, 2, 2, 4, 4, 10)))
         self._topology = self._backbone()
         slot_s = 10.0 if short else self._random.choice((6.0, 10.0, 10.0, 20.0))
         chunk_bytes = self._link_bytes(slot_s / CHUNKS_PER_SLOT * self._random.choice((0.5, 1, 1, 3)))
@@ -95,6 +116,8 @@ class _Draw:
         self._busiest = self._random.choice(self._sites)
         """Most requests name it, since it is where they meet that they can harm each other."""
         self._volumes = {site.name: LARGE_VOLUME for site in self._topology.sites}
+        self._space_bytes: dict[str, int] = {}
+        self._maintenance: list[Maintenance] = []
         self._trees: list[Tree] = []
         self._asks: list[Ask] = []
         self._kind = ""
@@ -112,17 +135,22 @@ class _Draw:
             self._removed: 3,
             self._small_disk: 2,
             self._twins: 2,
+            self._rush: 1,
+            self._fan_out: 2,
+            self._planned_work: 4,
         }
-        chosen = list(uses) if self._short else self._random.sample(list(uses), self._random.randint(3, 8))
+        chosen = list(uses) if self._short else self._random.sample(list(uses), self._random.randint(3, 9))
         for use in chosen:
             self._kind = use.__name__.lstrip("_")
             for _ in range(1 if self._short else self._random.randint(1, uses[use])):
                 use()
+        movers = {self._busiest: 2} if not self._short and self._random.random() < 0.1 else {}
+        sites = self._topology, self._settings, self._volumes, self._space_bytes, movers
         end_s = self._window_s + (60 if self._short else 110)
-        return Workload(self._seed, self._topology, self._settings, self._volumes, self._trees, self._asks, end_s)
+        return Workload(self._seed, *sites, self._trees, self._asks, self._maintenance, end_s)
 
     def _backbone(self) -> Topology:
-        names = list("abcdefg"[: 4 if self._short else self._random.randint(2, 7)])
+        names = list("abcdefg"[: 4 if self._short else self._random.randint(2, 7 if self._rate_bps < 10**8 else 3)])
         shape = "ring" if self._short else self._random.choice(("line", "star", "ring", "mesh"))
         pairs = {(names[0], name) for name in names[1:]} if shape == "star" else set(pairwise(names))
         if shape in ("ring", "mesh"):
@@ -143,7 +171,7 @@ class _Draw:
 
     def _tiny_files(self) -> None:
         """Several trees of them go to one site together."""
-        at_s, files = self._moment_s(), self._count(2000, 40_000)
+        at_s, files = self._moment_s(), self._count(2000, 60_000)
         within_s = self._random.choice((PATIENT_S, None, self._deadline_s(files / 1000 * self._between(0.5, 3))))
         for _ in range(self._random.randint(1, 5)):
             self._ask(self._tiny_tree(files), within_s, at_s=at_s + self._random.random())
@@ -207,7 +235,10 @@ class _Draw:
         if self._short:
             site = next(name for name in self._sites if name != self._busiest)
         size_bytes = max(24 * 10**6, self._link_bytes(self._between(10, 50)))
-        self._volumes[site] = Volume(size_bytes, size_bytes // self._random.choice((2048, 4096, 16_384)))
+        if self._short or self._random.random() < 0.75:
+            self._volumes[site] = Volume(size_bytes, size_bytes // self._random.choice((2048, 4096, 16_384)))
+        else:
+            self._space_bytes[site] = size_bytes
         for _ in range(self._random.randint(3, 6)):
             source, share = self._random.choice([s for s in self._sites if s != site]), self._between(0.15, 0.6)
             if self._random.random() < 0.5:
@@ -230,6 +261,23 @@ class _Draw:
         else:
             self._trees.append(replace(twin, publish_s=ask.at_s + self._random.uniform(-2, 2), deleted_s=0.2))
 
+    def _rush(self) -> None:
+        """Trees of every shape are wanted at once and as soon as possible, so that each promise follows the last."""
+        at_s = self._moment_s() / 2
+        for _ in range(self._count(4, 30)):
+            self._ask(self._any_tree(0.3), None, at_s=at_s + self._between(0.01, 3))
+
+    def _fan_out(self) -> None:
+        """One site reads many tiny files for all the others."""
+        tree = self._tiny_tree(self._count(3000, 40_000))
+        self._ask(tree, None, destinations=tuple(site for site in self._sites if site != tree.site))
+
+    def _planned_work(self) -> None:
+        link = self._random.choice(self._topology.links)
+        lower = replace(link, rate_bps=link.rate_bps * self._random.choice((0, 3, 6)) // 10)
+        self._maintenance.append(Maintenance(self._moment_s(), lower, self._between(1, 15), self._between(3, 20)))
+        self._ask(self._any_tree(), self._any_deadline_s())
+
     # Their parts.
 
     def _tree(self, **shape: Any) -> Tree:
@@ -245,13 +293,19 @@ class _Draw:
         return self._tree(large_files=sizes, tiny_bytes=100, **shape)
 
     def _tiny_tree(self, files: int, **shape: Any) -> Tree:
-        tiny_bytes, files_per_folder = self._random.choice((0, 10, 10, 300)), self._random.choice((3, 100, 10**5))
-        return self._tree(tiny_files=files, tiny_bytes=tiny_bytes, files_per_folder=files_per_folder, **shape)
+        max_bytes = 2 * self._link_bytes(5) // files
+        return self._tree(
+            tiny_files=files,
+            tiny_bytes=min(max_bytes, self._random.choice((0, 10, 10, 300, 10_000, 10**6))),
+            files_per_folder=self._random.choice((1, 3, 100, 100, 10**5)),
+            name_length=self._random.choice((0, 0, 0, 250)),
+            **shape,
+        )
 
-    def _any_tree(self) -> Tree:
-        if self._random.random() < 0.3:
-            return self._tiny_tree(self._count(100, 15_000))
-        return self._large_tree(self._between(0.05, 5 if self._short else 20))
+    def _any_tree(self, share: float = 1.0) -> Tree:
+        if self._random.random() < 0.35:
+            return self._tiny_tree(math.ceil(self._count(100, 15_000) * share))
+        return self._large_tree(self._between(0.05, 5 if self._short else 20) * share)
 
     def _ask(self, tree: Tree, within_s: float | None, **terms: Any) -> Ask:
         self._asks.append(ask := self._draw_ask(tree, within_s, **terms))
@@ -262,6 +316,7 @@ class _Draw:
             "at_s": self._moment_s(),
             "destinations": self._destinations(tree.site),
             "repeats_key": self._random.random() < 0.1,
+            "verifies_replicas": self._random.random() < 0.15 and not tree.is_small,
         }
         name = f"{tree.name}.{self._random.getrandbits(24):06x}"
         return Ask(name=name, kind=self._kind, tree=tree, within_s=within_s, **(usual | terms))
