@@ -23,6 +23,8 @@ def bounded(paused: Callable[[float], None]) -> Iterator[None]:
 
     def note(phase: str, info: dict[str, int]) -> None:
         nonlocal began_s
+        if not gc.isenabled():  # a sweep
+            return
         if phase == "start":
             began_s = time.monotonic()
             return
@@ -43,6 +45,8 @@ def bounded(paused: Callable[[float], None]) -> Iterator[None]:
 
 def sweep() -> None:
     """Frees the cycles among the frozen objects. It is for when this controller has no state machine."""
+    gc.disable()
     gc.unfreeze()
     gc.collect()
     gc.freeze()
+    gc.enable()

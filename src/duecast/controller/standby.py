@@ -39,8 +39,8 @@ class Standby:
 
     @property
     def warm(self) -> bool:
-        """Most sites have told it what they hold, and a planning worker has its replica."""
-        return 2 * len(self._reported) > self._sites and bool(self._pool.pids)
+        """Most sites have told it what they hold, and most planning workers have their replicas."""
+        return 2 * len(self._reported) > self._sites and self._pool.warm
 
     def apply(self, changes: Changes) -> None:
         self.check()

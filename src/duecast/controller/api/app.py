@@ -150,7 +150,7 @@ class _Api:
 
     async def readiness(self, request: web.Request) -> web.Response:
         """Ready means that it can get a call answered, and could take over. A rolling restart waits for both."""
-        if not self._controller.warm:
+        if not (self._controller.warm and self._controller.pool.warm):
             raise Unavailable("this controller is still compiling its planner, or reading the ledger")
         if self._controller.leader is None:
             raise Unavailable("no controller leads")

@@ -26,6 +26,7 @@ from collections import deque
 from collections.abc import Callable, Hashable
 from contextlib import suppress
 from dataclasses import dataclass, field
+from itertools import chain
 
 from duecast.controller import timing
 from duecast.controller.errors import Busy, Failed
@@ -49,6 +50,8 @@ MAX_BACKLOG_BYTES = 256 << 20
 MAX_DEATHS = 3
 """A search that has outlived this many workers is taken to be what kills them."""
 RESPAWN_S = 0.5
+GATHER_S = 0.1
+"""Workers that start within this time share a snapshot."""
 
 
 def default_size() -> int:
@@ -77,7 +80,7 @@ class _Worker:
     updates: list[bytes] = field(default_factory=list)
     """Those that it has not been sent yet."""
     loaded: bool = False
-    """It has been sent a whole snapshot."""
+    """It has applied a whole snapshot."""
     job: Job | None = None
     """What it is searching for. Unless it is among the job's workers, nobody wants the result any more."""
     began_s: float = 0.0
@@ -117,12 +120,18 @@ class Pool:
         """The one that searched last is at the end and goes first, since it has the fewest updates to catch up on."""
         self._queues: dict[Hashable, _Queue] = {}
         """The caller who was served longest ago comes first."""
-        self._loading = asyncio.Lock()
+        self._empty: asyncio.Queue[_Worker] = asyncio.Queue()
+        """The workers that wait for a snapshot."""
 
     @property
     def pids(self) -> list[int]:
         """Of the workers that could run a search."""
         return [worker.pid for worker in self._workers if worker.loaded]
+
+    @property
+    def warm(self) -> bool:
+        """Whether most workers could run a search."""
+        return 2 * len(self.pids) > self._size
 
     @property
     def waiting(self) -> int:
@@ -238,7 +247,8 @@ class Pool:
                     command = "-m", protocol.__name__, str(theirs.fileno())
                     server = await asyncio.create_subprocess_exec(sys.executable, *command, pass_fds=[theirs.fileno()])
                 try:
-                    await first_to_end(server.wait(), self._watch(), *(self._keep(ours) for _ in range(self._size)))
+                    keepers = (self._keep(ours) for _ in range(self._size))
+                    await first_to_end(server.wait(), self._watch(), self._load(), *keepers)
                 finally:
                     with suppress(ProcessLookupError):
                         server.kill()
@@ -270,32 +280,37 @@ class Pool:
         assert isinstance(ready, protocol.Ready)
         self.started.set()
         await self._followed.wait()
-        async with self._loading:  # one at a time, so that the first is ready soon and the thread stays free
-            self._workers.append(worker := _Worker(ready.pid, writer))
-            try:
-                await self._load(worker)
-            except BaseException:
-                self._bury(worker)
-                raise
+        self._workers.append(worker := _Worker(ready.pid, writer))
         try:
+            self._empty.put_nowait(worker)
+            await receive()
+            worker.loaded = True
+            self._idle.insert(0, worker)
+            self._dispatch()
             while True:
                 self._hear(worker, await receive())
         finally:
             self._bury(worker)
 
-    async def _load(self, worker: _Worker) -> None:
-        """Sends a snapshot in slices. Updates go on meanwhile, and each is at least as new as what came before it."""
-        assert self._feed
-        for part in self._feed.snapshot():
-            self._take_updates()
-            worker.updates.append(protocol.frame(part))
-            worker.flush()
-            await asyncio.sleep(0.001)
-            if worker.writer.is_closing():
-                raise ConnectionResetError
-        worker.loaded = True
-        self._idle.insert(0, worker)
-        self._dispatch()
+    async def _load(self) -> None:
+        """Sends new workers a snapshot in slices, one for all that start together, since making it takes our thread.
+
+        Updates go on meanwhile, and each is at least as new as what came before it.
+        """
+        while True:
+            workers = [await self._empty.get()]
+            await asyncio.sleep(GATHER_S)
+            workers += [self._empty.get_nowait() for _ in range(self._empty.qsize())]
+            assert self._feed
+            for part in chain(self._feed.snapshot(), [protocol.Loaded()]):
+                if all(worker.writer.is_closing() for worker in workers):
+                    break
+                self._take_updates()
+                framed = protocol.frame(part)
+                for worker in workers:
+                    worker.updates.append(framed)
+                    worker.flush()
+                await asyncio.sleep(0.001)
 
     def _take_updates(self) -> None:
         if self._feed and (update := self._feed.take()):

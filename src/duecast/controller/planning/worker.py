@@ -35,7 +35,7 @@ LENGTH = struct.Struct("<Q")
 
 
 class Run(NamedTuple):
-    """Tells a worker to run a search. Any other message to it is an update of its replica, as bytes."""
+    """Tells a worker to run a search. A message of plain bytes is an update of its replica."""
 
     search: Search[object]
     now_s: float
@@ -46,6 +46,10 @@ class Ready(NamedTuple):
     """A worker's first message."""
 
     pid: int
+
+
+class Loaded(NamedTuple):
+    """Follows a snapshot. The worker sends it back, which shows that it has applied all of that."""
 
 
 class Progress(NamedTuple):
@@ -75,6 +79,8 @@ class _Worker:
             message = pickle.loads(reader.read(LENGTH.unpack(header)[0]))
             if isinstance(message, Run):
                 self._search(message)
+            elif isinstance(message, Loaded):
+                self._send(message)
             else:
                 self._replica.apply(message)
 
