@@ -12,7 +12,7 @@ from duecast.planner.graph.steiner import make_graph
 from duecast.planner.kernel import Ints
 from duecast.planner.routing.stripes import book_late, carry, numbered
 from duecast.planner.timetable.plans import Plan, in_order
-from duecast.planner.timetable.reconcile import sift
+from duecast.planner.timetable.reconcile import reconcile
 
 SITES, CHUNKS = 5, 12
 ENDS = [ends for a, b in combinations(range(SITES), 2) for ends in ((a, b), (b, a))]
@@ -90,22 +90,22 @@ sites = st.integers(0, SITES - 1)
 
 @patient
 @given(bookings(), st.dictionaries(sites, chunk_sets), st.frozensets(sites), chunk_sets)
-def test_sifting_delivers_the_same_with_nothing_to_spare(
+def test_reconciling_delivers_the_same_with_nothing_to_spare(
     plan: Ints, holdings: dict[int, int], wanted: frozenset[int], among: int
 ) -> None:
     def delivered(rows: list[list[int]]) -> dict[int, int]:
         return {site: held & among for site, held in reached(rows, holdings).items() if site in wanted}
 
-    sifted, expected = sift(GRAPH, plan, holdings, wanted, among), delivered(plan.tolist())
+    reconciled, expected = reconcile(GRAPH, plan, holdings, wanted, among), delivered(plan.tolist())
     singly = [
         [link, round_, chunk, chunk + 1]
-        for link, round_, first, end in sifted.bookings.tolist()
+        for link, round_, first, end in reconciled.bookings.tolist()
         for chunk in range(first, end)
     ]
     assert delivered(singly) == expected
     assert all(delivered(singly[:index] + singly[index + 1 :]) != expected for index in range(len(singly)))
-    assert sifted.short == {site for site in wanted if expected[site] != among}
-    assert sifted.lacking == among & ~np.bitwise_and.reduce([among, *expected.values()])
+    assert reconciled.short == {site for site in wanted if expected[site] != among}
+    assert reconciled.lacking == among & ~np.bitwise_and.reduce([among, *expected.values()])
 
 
 @patient

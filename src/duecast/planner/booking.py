@@ -29,7 +29,7 @@ from duecast.planner.timetable.plans import (
     chunks_of,
     in_order,
 )
-from duecast.planner.timetable.reconcile import Sifted
+from duecast.planner.timetable.reconcile import Reconciled
 from duecast.planner.timetable.table import overbooked
 
 MAX_SIBLINGS = 32
@@ -164,7 +164,7 @@ def _book_together(planner: Planner, promise: Promise, siblings: list[Promise], 
     for other in others:
         begun = begun[~too_late(planner, other, begun)]
     receivers = frozenset(backbone.graph.head[begun[:, LINK]].tolist())
-    begun = planner.sift(promise, begun, receivers, without=dataset.whole & ~chunks).bookings
+    begun = planner.reconcile(promise, begun, receivers, without=dataset.whole & ~chunks).bookings
     holdings, group = after_arrival(planner.holdings[dataset.id], backbone.heads, begun), [promise, *others]
     with planner.draft() as draft:
         for other in others:
@@ -199,9 +199,9 @@ def _bookings_to_share(planner: Planner, promise: Promise, router: Router) -> In
     return usable
 
 
-def _part(planner: Planner, promise: Promise, bookings: Ints, chunks: Chunks) -> Sifted:
+def _part(planner: Planner, promise: Promise, bookings: Ints, chunks: Chunks) -> Reconciled:
     """What the promise needs of these bookings for these chunks, and the chunks that they do not bring it."""
-    return planner.sift(promise, bookings, promise.plan.served, without=promise.dataset.whole & ~chunks)
+    return planner.reconcile(promise, bookings, promise.plan.served, without=promise.dataset.whole & ~chunks)
 
 
 def _append(planner: Planner, promise: Promise, bookings: Ints) -> bool:

@@ -34,7 +34,7 @@ from duecast.planner.timetable.plans import (
     Task,
     booked_chunk_bytes,
 )
-from duecast.planner.timetable.reconcile import Sifted, sift
+from duecast.planner.timetable.reconcile import Reconciled, reconcile
 from duecast.planner.timetable.sharing import DatasetPlans
 from duecast.planner.timetable.site_time import SiteTime
 from duecast.planner.timetable.table import Limit, Timetable, Window
@@ -284,13 +284,13 @@ class Planner:
         plans = self.plans.get(promise.dataset.id)
         return [each for each in plans.promises if each is not promise] if plans else []
 
-    def sift(self, promise: Promise, bookings: Ints, wanted: frozenset[int], without: Chunks = 0) -> Sifted:
+    def reconcile(self, promise: Promise, bookings: Ints, wanted: frozenset[int], without: Chunks = 0) -> Reconciled:
         holdings = self.holdings[promise.dataset.id]
-        return sift(self.backbone.graph, bookings, holdings, wanted, promise.dataset.whole & ~without)
+        return reconcile(self.backbone.graph, bookings, holdings, wanted, promise.dataset.whole & ~without)
 
     def unbook(self, promise: Promise, chunks: Chunks) -> Chunks:
         """Take these chunks out of the plan. Returns them, with any others that the plan has lost on the way."""
-        rest = self.sift(promise, promise.plan.bookings, promise.plan.served, without=chunks)
+        rest = self.reconcile(promise, promise.plan.bookings, promise.plan.served, without=chunks)
         if rest.lacking:
             return self.unbook(promise, chunks | rest.lacking)
         self.set_plan(promise, promise.plan.rerouted(rest.bookings))

@@ -10,7 +10,7 @@ from duecast.controller.state_machine.sites import Sites
 from duecast.model.chunks import Chunks, runs, span
 from duecast.model.dataset import Dataset
 from duecast.model.orders import Duty, Fetch, Orders, Pull
-from duecast.planner.backfill.fetches import Fill
+from duecast.planner.backfill.fetches import Backfill
 from duecast.planner.state import Planner
 from duecast.planner.timetable.plans import Promise
 
@@ -21,7 +21,7 @@ class OrderBook:
     def __init__(self, planner: Planner, sites: Sites, capacity: Capacity) -> None:
         self._planner, self._backbone, self._sites, self._capacity = planner, planner.backbone, sites, capacity
         self.term = self._version = 0
-        self.fill, self._planned_s = Fill(), 0.0
+        self.fill, self._planned_s = Backfill(), 0.0
         self.reach_round = planner.now_round + planner.settings.ahead_slots * planner.settings.rounds
         """Bookings before this round are ordered."""
         self._booked: list[dict[str, list[Fetch]]] = [{} for _ in self._backbone.ends]
@@ -139,7 +139,7 @@ class OrderBook:
                 self._fetches.pop(link, None)
             self.renew(site)
 
-    def work_ahead(self, fill: Fill, planned_s: float) -> None:
+    def work_ahead(self, fill: Backfill, planned_s: float) -> None:
         self.fill, self._planned_s = fill, planned_s
         self._fetches.clear()
         self._due_s = dict.fromkeys(range(len(self._duties)), 0.0)

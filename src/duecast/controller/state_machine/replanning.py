@@ -13,9 +13,7 @@ from duecast.controller.state_machine.order_book import OrderBook
 from duecast.controller.state_machine.requests import Requests
 from duecast.controller.state_machine.sites import Sites
 from duecast.controller.state_machine.tasks import Found, Search, ShouldStop, Task, search, unstoppable
-from duecast.planner.backfill.fetches import Fill, claim_space, fill
-from duecast.planner.backfill.packing import Packing
-from duecast.planner.backfill.spreading import is_quiet
+from duecast.planner.backfill.fetches import Backfill, backfill, claim_space
 from duecast.planner.repair.improving import improve
 from duecast.planner.repair.replan import (
     find_damaged,
@@ -32,6 +30,8 @@ LONG_REPAIR_S = 4.0
 """A newcomer cannot wait for a repair that has taken this long. It gets the rounds that the repair cannot use."""
 MAX_REPAIRS = 4
 """In one replan. A repair is run again if a step of it no longer fitted when it reached the leader."""
+FEW_PROMISES = 12
+"""Among so few, a replan is cheap enough to follow every yes."""
 
 
 class Replanner:
@@ -77,8 +77,8 @@ class Replanner:
         return self._claimed_round
 
     def note_promise(self) -> None:
-        """On a quiet backbone its work ahead should not wait for the next slot. A busy one has enough to do."""
-        self._newcomer |= is_quiet(self._planner)
+        """On a quiet backbone its backfill should not wait for the next slot. A busy one has enough to do."""
+        self._newcomer |= len(self._planner.promises) <= FEW_PROMISES
 
     def begin(self) -> Task[None] | None:
         """A replan, if one is due. It must end before the next is asked for."""
@@ -136,7 +136,7 @@ class Replanner:
 
     def _backfill(self, began_s: float) -> Task[None]:
         planner, orders, rounds = self._planner, self._orders, self._planner.settings.rounds
-        found = yield from search(Search[Fill](partial(_backfill, orders.fill.packing)))
+        found = yield from search(Search[Backfill](_backfill))
         ahead = found.value
         claim_space(planner, ahead)
         orders.reach_round = planner.now_round + planner.settings.ahead_slots * rounds
@@ -159,9 +159,9 @@ def _improve(planner: Planner, _: ShouldStop) -> Generator[None, None, None]:
     yield from improve(planner)
 
 
-def _backfill(packing: Packing | None, planner: Planner, _: ShouldStop) -> Generator[None, None, Fill]:
+def _backfill(planner: Planner, _: ShouldStop) -> Generator[None, None, Backfill]:
     """Up to one round past the slot, so that links stay busy while the next replan runs."""
     if problem := totals_problem(planner.timetable, planner.site_time, planner.settings, planner.promises.values()):
         raise AssertionError(problem)
     rounds = planner.settings.rounds
-    return fill(planner, (planner.now_round // rounds + 1) * rounds + 1, packing)
+    return backfill(planner, (planner.now_round // rounds + 1) * rounds + 1)

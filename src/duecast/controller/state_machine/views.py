@@ -9,7 +9,7 @@ from duecast.controller.state_machine.records import RequestRecord
 from duecast.model.api import DestinationState, DestinationView, Hop, RequestView, TimetableView
 from duecast.model.causes import Cause, describe, describe_blockers
 from duecast.model.units import as_datetime, format_duration, format_time
-from duecast.planner.backfill.fetches import Fill
+from duecast.planner.backfill.fetches import Backfill
 from duecast.planner.state import Planner
 from duecast.planner.timetable.plans import LINK, ROUND, Promise
 
@@ -17,7 +17,7 @@ TIMETABLE_STEPS = 96
 TIMETABLE_SLOTS = 288
 
 
-def request_view(planner: Planner, fill: Fill, record: RequestRecord, now_s: float, *, hops: bool) -> RequestView:
+def request_view(planner: Planner, fill: Backfill, record: RequestRecord, now_s: float, *, hops: bool) -> RequestView:
     promise = planner.promises.get(record.id)
     times = _booked_rounds(promise) if promise else {}
     return RequestView(
@@ -53,7 +53,7 @@ def _ended(record: RequestRecord, name: str) -> DestinationView:
 
 
 def _waiting(
-    planner: Planner, fill: Fill, record: RequestRecord, name: str, times: dict[int, tuple[int, int]], now_s: float
+    planner: Planner, fill: Backfill, record: RequestRecord, name: str, times: dict[int, tuple[int, int]], now_s: float
 ) -> DestinationView:
     backbone, dataset, round_s = planner.backbone, record.dataset, planner.settings.round_s
     site = backbone.site[name]
@@ -92,7 +92,7 @@ def in_words(planner: Planner, cause: Cause) -> str:
 
 
 def estimate_s(
-    planner: Planner, fill: Fill, promise: Promise, site: int, now_s: float, booked_end: int | None = None
+    planner: Planner, fill: Backfill, promise: Promise, site: int, now_s: float, booked_end: int | None = None
 ) -> float | None:
     """When the site should be complete: at the pace of this slot's orders, or by its bookings if they are sooner."""
     if site in planner.down:

@@ -44,12 +44,12 @@ def release(planner: Planner, datasets: set[str]) -> Iterator[None]:
     ]
     for promise in still_promised(planner, stale):
         bookings, wanted = promise.plan.bookings, promise.plan.served & promise.destinations
-        sifted = planner.sift(promise, bookings[bookings[:, ROUND] >= graced], wanted)
-        work = _work_left(planner, promise, sifted.bookings)
-        changed = work is not promise.plan.work or not np.array_equal(sifted.bookings, bookings)
-        if changed or wanted - sifted.short != promise.plan.served:
+        reconciled = planner.reconcile(promise, bookings[bookings[:, ROUND] >= graced], wanted)
+        work = _work_left(planner, promise, reconciled.bookings)
+        changed = work is not promise.plan.work or not np.array_equal(reconciled.bookings, bookings)
+        if changed or wanted - reconciled.short != promise.plan.served:
             with planner.draft() as draft:
-                planner.set_plan(promise, Plan(sifted.bookings, wanted - sifted.short, work))
+                planner.set_plan(promise, Plan(reconciled.bookings, wanted - reconciled.short, work))
                 planner.keep(draft, Limit.CAPACITY)
         yield
 
@@ -167,7 +167,7 @@ def _salvage(planner: Planner, promise: Promise, budget: Budget) -> Iterator[Non
         if promise.id not in planner.promises:
             return
         unhurt = promise.plan.bookings[~_impossible(planner, promise)]
-        safe = promise.plan.served - planner.sift(promise, unhurt, promise.plan.served).short
+        safe = promise.plan.served - planner.reconcile(promise, unhurt, promise.plan.served).short
         if not (doubtful := (doubtful & promise.destinations) - safe) or not tries_left:
             break
         stranded = rebook(planner, promise, safe | doubtful, Limit.CAPACITY, budget, via_down_sites=True)
@@ -176,7 +176,7 @@ def _salvage(planner: Planner, promise: Promise, budget: Budget) -> Iterator[Non
             return
         doubtful = fewer(doubtful, stranded & doubtful)
     with planner.draft() as draft:
-        planner.set_plan(promise, promise.plan.rerouted(planner.sift(promise, unhurt, safe).bookings, safe))
+        planner.set_plan(promise, promise.plan.rerouted(planner.reconcile(promise, unhurt, safe).bookings, safe))
         planner.keep(draft, Limit.CAPACITY)
 
 
@@ -209,5 +209,5 @@ def _crowding(planner: Planner, promise: Promise) -> float:
     hit, bookings = _impossible(planner, promise), promise.plan.bookings
     if not hit.any():
         return 0.0
-    lost = planner.sift(promise, bookings[~hit], promise.plan.served).short
+    lost = planner.reconcile(promise, bookings[~hit], promise.plan.served).short
     return float((bookings[hit, END] - bookings[hit, FIRST]).sum()) * promise.dataset.chunk_bytes / max(1, len(lost))

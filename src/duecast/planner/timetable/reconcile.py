@@ -14,7 +14,7 @@ from duecast.planner.kernel import Bools, Ints, kernel
 from duecast.planner.timetable.plans import END, FIRST, LINK, ROUND, Holdings, as_flags, from_flags
 
 
-class Sifted(NamedTuple):
+class Reconciled(NamedTuple):
     bookings: Ints
     lacking: Chunks
     """Chunks that would not reach every wanted site."""
@@ -22,25 +22,25 @@ class Sifted(NamedTuple):
     """The wanted sites that would go without some."""
 
 
-def sift(graph: Graph, bookings: Ints, holdings: Holdings, wanted: frozenset[int], among: Chunks) -> Sifted:
+def reconcile(graph: Graph, bookings: Ints, holdings: Holdings, wanted: frozenset[int], among: Chunks) -> Reconciled:
     """Keep what is both possible and needed, of the bookings for the chunks `among`."""
     if not among:
-        return Sifted(bookings[:0], 0, frozenset())
+        return Reconciled(bookings[:0], 0, frozenset())
     involved = np.zeros(len(graph.in_start), np.bool_)
     involved[graph.tail[bookings[:, LINK]]] = involved[graph.head[bookings[:, LINK]]] = involved[list(wanted)] = True
     sites, row_of = np.flatnonzero(involved).tolist(), np.cumsum(involved) - 1
     flags = as_flags([among, *(holdings.get(site, 0) & among for site in sites)], among.bit_length())
     is_wanted = np.array([site in wanted for site in sites], np.bool_)
     tails, heads = row_of[graph.tail[bookings[:, LINK]]], row_of[graph.head[bookings[:, LINK]]]
-    kept, lacking, short = _sift(bookings, tails, heads, flags[1:], is_wanted, flags[0])
-    return Sifted(kept, from_flags(lacking), frozenset(sites[row] for row in np.flatnonzero(short)))
+    kept, lacking, short = _reconcile(bookings, tails, heads, flags[1:], is_wanted, flags[0])
+    return Reconciled(kept, from_flags(lacking), frozenset(sites[row] for row in np.flatnonzero(short)))
 
 
 _NEVER, _ALWAYS = 2**31 - 1, -1
 
 
 @kernel
-def _sift(
+def _reconcile(
     bookings: Ints, tails: Ints, heads: Ints, held: Bools, wanted: Bools, among: Bools
 ) -> tuple[Ints, Bools, Bools]:
     sites, chunks = held.shape
