@@ -91,6 +91,8 @@ class Planner:
         self.plans: dict[str, DatasetPlans] = {}
         """For each dataset, the promises that have a plan in the timetable, those of open drafts included."""
         self.disks = Disks(topology, self.backbone.heads, self.plans, self.holdings, self.landed)
+        self.urgent_demand = np.zeros(self.timetable.links)
+        """The bytes that urgent requests asked of each link, each weighted by how recent it was."""
         self.changed: dict[Promise, None] = {}
         """Promises whose plan has changed, in order, until the caller has saved them."""
         self.now_s = now_s

@@ -14,7 +14,7 @@ from duecast.controller.state_machine.requests import Requests
 from duecast.controller.state_machine.sites import Sites
 from duecast.controller.state_machine.tasks import Found, Search, ShouldStop, Task, search, unstoppable
 from duecast.planner.backfill.fetches import Backfill, backfill, claim_space
-from duecast.planner.repair.improving import improve
+from duecast.planner.repair.repack import improve
 from duecast.planner.repair.replan import (
     find_damaged,
     is_hopeless,

@@ -16,6 +16,8 @@ from duecast.planner.timetable.table import free_bytes
 
 MOVES = 20
 """Promises that are looked at again in each slot, if every link is full. With room to spare, moving gains nothing."""
+FOR_URGENT_REQUESTS = False
+"""Whether to repack for room in the next hours, rather than for cheaper trees."""
 CANDIDATES = 1000
 WORTH_MOVING = 0.99
 """A move must bring the cost below this share of what it was."""
@@ -26,6 +28,9 @@ CUSHION_CHUNKS = 20
 
 def improve(planner: Planner) -> Iterator[None]:
     """The plans that stand to gain most get their turn most often. Yields after each."""
+    if FOR_URGENT_REQUESTS:
+        yield from clear_the_near_future(planner)
+        return
     prices = planner.prices()
     moves, now = int(MOVES * prices.congestion**2), planner.now_round
     if not moves:
@@ -47,6 +52,28 @@ def improve(planner: Planner) -> Iterator[None]:
     for promise in still_promised(planner, heapq.nlargest(moves, candidates, urge)):
         promise.reviewed_round = now
         _move(planner, promise, prices)
+        yield
+
+
+def clear_the_near_future(planner: Planner) -> Iterator[None]:
+    """Moves patient plans out of the hours that urgent requests need. Those with most there go first."""
+    soon = planner.first_round + int(planner.settings.policy.urgent_s / planner.settings.round_s)
+    scarcity = planner.prices().scarcity
+
+    def in_the_way(promise: Promise) -> float:
+        near = promise.plan.until(soon)
+        return float((near[:, END] - near[:, FIRST]) @ scarcity[near[:, LINK]]) * promise.dataset.chunk_bytes
+
+    patient = [each for each in planner.promises.values() if each.end_round > soon > each.plan.first_round]
+    waited = (each for each in patient if not each.given_up)
+    chosen = heapq.nlargest(MOVES, waited, lambda each: in_the_way(each) * (planner.now_round - each.reviewed_round))
+    for promise in chosen:
+        promise.reviewed_round, before = planner.now_round, in_the_way(promise)
+        with planner.draft() as draft:
+            under_way = chunks_of(promise.plan.until(planner.first_round))
+            chunks = planner.unbook(promise, chunks_of(promise.plan.until(soon)) & ~under_way)
+            if book(planner, promise, chunks, planner.router(promise, Budget(0))) and in_the_way(promise) < before:
+                planner.keep(draft)
         yield
 
 
