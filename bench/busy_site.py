@@ -8,6 +8,8 @@ Each scene prints its figures as one line of JSON. The disks go in FOLDER.
 import asyncio
 import itertools
 import json
+import os
+import subprocess
 import sys
 import time
 from collections.abc import Awaitable, Callable, Iterable
@@ -186,6 +188,29 @@ async def removals(lab: Lab, client: AsyncClient) -> Figures:
     )
 
 
+async def busy_machine(lab: Lab, client: AsyncClient) -> Figures:
+    """Urgent copies of tiny files, one after another. During the last three, two other programs want each core."""
+    tree, figures, hogs = write_tiny_files(lab.layout.root("c") / "tiny", TINY_FILES // 2), {}, []
+    try:
+        for number in range(8):
+            if number == 5:
+                hogs = [subprocess.Popen(["sh", "-c", "while :; do :; done"]) for _ in range(2 * (os.cpu_count() or 1))]
+            dataset = await client.publish("c", tree, f"tiny-{number}")
+            speeds = next(site.speeds for site in (await client.status()).sites if site.name == "b")
+            view = await submit(client, dataset, "b", None)
+            (late_s,) = await lateness_s(lab, "b", [view])
+            figures[dataset.name] = {
+                "files_per_s": speeds.files_per_s,
+                "late_s": late_s,
+                "took_s": took_s(view, late_s),
+            }
+    finally:
+        for hog in hogs:
+            hog.kill()
+            hog.wait()
+    return dict(figures)
+
+
 SCENES: dict[str, Callable[[Lab, AsyncClient], Awaitable[Figures]]] = {
     scene.__name__: scene
     for scene in (
@@ -196,6 +221,7 @@ SCENES: dict[str, Callable[[Lab, AsyncClient], Awaitable[Figures]]] = {
         reads_at_the_source,
         patient_datasets,
         removals,
+        busy_machine,
     )
 }
 
