@@ -9,7 +9,6 @@ import asyncio
 import itertools
 import json
 import os
-import subprocess
 import sys
 import time
 from collections.abc import Awaitable, Callable, Iterable
@@ -29,6 +28,7 @@ from tests.cluster.witness import MB, promised_s, recorded
 _A = TypeVar("_A")
 _B = TypeVar("_B")
 Figures = dict[str, object]
+HOG = "sh", "-c", "while :; do :; done"
 TINY_FILES = 100_000
 LEAVES = "defgh"
 TOPOLOGY = Topology(
@@ -194,7 +194,7 @@ async def busy_machine(lab: Lab, client: AsyncClient) -> Figures:
     try:
         for number in range(8):
             if number == 5:
-                hogs = [subprocess.Popen(["sh", "-c", "while :; do :; done"]) for _ in range(2 * (os.cpu_count() or 1))]
+                hogs = [await asyncio.create_subprocess_exec(*HOG) for _ in range(2 * (os.cpu_count() or 1))]
             dataset = await client.publish("c", tree, f"tiny-{number}")
             speeds = next(site.speeds for site in (await client.status()).sites if site.name == "b")
             view = await submit(client, dataset, "b", None)
@@ -207,7 +207,7 @@ async def busy_machine(lab: Lab, client: AsyncClient) -> Figures:
     finally:
         for hog in hogs:
             hog.kill()
-            hog.wait()
+            await hog.wait()
     return dict(figures)
 
 

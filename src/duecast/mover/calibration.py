@@ -5,17 +5,22 @@ a second and 5 MB, since a thousand movers may start on one machine.
 """
 
 import asyncio
+import itertools
 import logging
 import math
 import os
+import random
+import re
 import statistics
 from contextlib import suppress
 from functools import partial
+from pathlib import Path
 
 import msgspec
 from blake3 import blake3
 
 from duecast.model.errors import Invalid
+from duecast.model.resources import Space
 from duecast.mover.core.speedometer import Work
 from duecast.mover.keeper import Keeper, on
 from duecast.mover.listing import Entry, Kind
@@ -31,41 +36,66 @@ FILES = 200
 PACKED_FILES, PACKED_FILE_BYTES = 8, 250_000
 SAVED_CHANGE = 0.2
 """Costs are saved again when one has moved by this share."""
-RETRY_SLOTS = 12
-"""After a probe has failed, as it does on a disk that is nearly full."""
+ROOM = Space(16_000_000, 1000)
+"""No probe is made on a disk that has less left."""
+CROWD_PER_CORE = 4
+"""A probe is put off, or thrown away, while more threads than this wait for each core or for a disk. That is usually
+the start of many programs at once, and says nothing about the hours after it."""
+RETRY_S, MAX_PUT_OFF = 60.0, 5
+"""It is tried again at a random moment within that time. A machine that stays crowded is measured as it is."""
 
 
 async def calibrate(keeper: Keeper, wait_s: float) -> None:
-    """Recalls the costs, or waits up to `wait_s` for a probe. Until it has them the site reports no speeds."""
+    """Recalls the costs, or waits up to `wait_s` for a first try at a probe."""
+    saved_s = None
     with suppress(OSError, msgspec.DecodeError):
         saved = await on(keeper.threads.chores, keeper.store.load_costs)
-        keeper.core.speedometer.costs_s = msgspec.msgpack.decode(saved or b"", type=Work)
-    first_try = keeper.spawn(_probe_if_need_be(keeper))
-    keeper.spawn(_keep_calibrated(keeper, first_try))
-    await asyncio.wait([first_try], timeout=wait_s)
+        keeper.core.speedometer.costs_s = saved_s = msgspec.msgpack.decode(saved or b"", type=Work)
+    tried = asyncio.Event()
+    keeper.spawn(_keep_calibrated(keeper, saved_s, tried))
+    with suppress(TimeoutError):
+        await asyncio.wait_for(tried.wait(), wait_s)
 
 
-async def _probe_if_need_be(keeper: Keeper) -> None:
-    if keeper.core.speedometer.costs_s is None:
-        try:
-            costs_s = keeper.core.speedometer.costs_s = await keeper.threads.jobs.run(partial(probe, keeper.store))
-        except (OSError, Invalid, Damaged) as error:
-            log.warning("cannot measure the store's speeds: %s", error)
+async def _keep_calibrated(keeper: Keeper, saved_s: Work | None, tried: asyncio.Event) -> None:
+    speedometer, tries = keeper.core.speedometer, itertools.count()
+    while saved_s is None:
+        saved_s = await keeper.threads.jobs.run(partial(_try_probe, keeper.store, insist=next(tries) >= MAX_PUT_OFF))
+        if saved_s is None:
+            tried.set()
+            await asyncio.sleep(random.uniform(0, RETRY_S))
         else:
-            await _save(keeper, costs_s)
-
-
-async def _keep_calibrated(keeper: Keeper, first_try: asyncio.Task[None]) -> None:
-    speedometer, slot_s = keeper.core.speedometer, keeper.core.settings.slot_s
-    await first_try
-    while (saved_s := speedometer.costs_s) is None:
-        await asyncio.sleep(RETRY_SLOTS * slot_s)
-        await _probe_if_need_be(keeper)
+            speedometer.costs_s = saved_s
+            await _save(keeper, saved_s)
+    tried.set()
     while True:
-        await asyncio.sleep(slot_s)
+        await asyncio.sleep(keeper.core.settings.slot_s)
         costs_s = speedometer.costs_s or saved_s
         if not all(math.isclose(*pair, rel_tol=SAVED_CHANGE) for pair in zip(costs_s, saved_s, strict=True)):
             await _save(keeper, saved_s := costs_s)
+
+
+def _try_probe(store: Store, *, insist: bool) -> Work | None:
+    def may_go_on() -> bool:
+        return insist or not is_crowded()
+
+    try:
+        free_bytes, free_inodes, _ = store.vacancy()
+        if free_bytes < ROOM.size_bytes or (free_inodes is not None and free_inodes < ROOM.inodes):
+            return None
+        costs_s = probe(store) if may_go_on() else None
+    except (OSError, Invalid, Damaged) as error:
+        log.warning("cannot measure the store's speeds: %s", error)
+        return None
+    return costs_s if may_go_on() else None
+
+
+def is_crowded() -> bool:
+    try:
+        waiting = re.findall(r"^procs_(?:running|blocked) (\d+)", Path("/proc/stat").read_text(), re.MULTILINE)
+    except OSError:
+        return False
+    return sum(map(int, waiting)) > CROWD_PER_CORE * (os.cpu_count() or 1)
 
 
 def probe(store: Store) -> Work:

@@ -30,6 +30,14 @@ def test_one_job_that_was_frozen_does_not_make_a_site_refuse_everything() -> Non
     assert speedometer.costs_s.datasets <= MAX_CORRECTION * PROBED_S.datasets
 
 
+def test_a_probe_that_was_far_too_slow_is_soon_outweighed() -> None:
+    speedometer = Speedometer()
+    speedometer.costs_s = PROBED_S._replace(datasets=50 * PROBED_S.datasets)
+    for _ in range(30):
+        speedometer.observe(Work(1, 2, 1000), PROBED_S.datasets)
+    assert speedometer.costs_s.datasets < 2 * PROBED_S.datasets
+
+
 def test_growth_counts_at_once_and_only_once() -> None:
     space = StoreSpace()
     space.counted(Vacancy(1000, 100, 10), space.growth)

@@ -7,13 +7,15 @@ estimate. So a landing of a million small files says much about files, and nothi
 
 from typing import NamedTuple
 
-from duecast.model.resources import Speeds
+from msgspec.structs import astuple
+
+from duecast.model.resources import ASSUMED_SPEEDS, Speeds
 
 MARGIN = 3.0
 """A site reports this much less than it has measured. Its jobs share the interpreter and the disk with its links, with
 work that has no promise, and with whatever else the machine does."""
-MEMORY_S = 10.0
-"""The estimate is a moving average over about this much work."""
+PROBE_S, MEMORY_S = 0.1, 10.0
+"""Each cost is an average over the work seen so far, up to the second of these. The probe counts as the first."""
 MAX_CORRECTION = 2.0
 """By one job, which may have been frozen halfway."""
 ARRIVAL_SHARE, LOOP_S = 1.0, 0.002
@@ -35,18 +37,19 @@ class Work(NamedTuple):
 class Speedometer:
     def __init__(self) -> None:
         self.costs_s: Work | None = None
-        """None until the site has been probed."""
+        """None until the site has been probed or has done some work."""
+        self._evidence_s = [PROBE_S] * len(Work._fields)
 
     def observe(self, work: Work, took_s: float) -> None:
-        if self.costs_s is None:
-            return
-        parts_s = [amount * cost_s for amount, cost_s in zip(work, self.costs_s, strict=True)]
-        if not (expected_s := sum(parts_s)):
-            return
-        error = (took_s - expected_s) / max(expected_s, MEMORY_S)
-        error = max(1 / MAX_CORRECTION - 1, min(error, MAX_CORRECTION - 1))
-        shares = (part_s / expected_s for part_s in parts_s)
-        self.costs_s = Work(*(cost_s * (1 + error * share) for cost_s, share in zip(self.costs_s, shares, strict=True)))
+        costs_s = list(self.costs_s or (1 / (MARGIN * speed) for speed in astuple(ASSUMED_SPEEDS)))
+        parts_s = [amount * cost_s for amount, cost_s in zip(work, costs_s, strict=True)]
+        expected_s = sum(parts_s)
+        for kind, part_s in enumerate(parts_s):
+            if part_s:
+                share, error = part_s / expected_s, (took_s - expected_s) / max(expected_s, self._evidence_s[kind])
+                costs_s[kind] *= 1 + share * max(1 / MAX_CORRECTION - 1, min(error, MAX_CORRECTION - 1))
+                self._evidence_s[kind] = min(MEMORY_S, self._evidence_s[kind] + share * min(took_s, expected_s))
+        self.costs_s = Work(*costs_s)
 
     @property
     def speeds(self) -> Speeds:
