@@ -1,7 +1,7 @@
 """Gives the speedometer its first figures, and keeps its latest in the store for the next start.
 
-The probe lands a few made-up datasets in a scratch store, with the code that lands real ones. It takes about a tenth of
-a second and 5 MB, since a thousand movers may start on one machine.
+The probe lands a few made-up datasets in a scratch store, with the code that lands real ones, and creates some files.
+It takes under a tenth of a second and 5 MB, since a thousand movers may start on one machine.
 """
 
 import asyncio
@@ -26,13 +26,15 @@ from duecast.mover.keeper import Keeper, on
 from duecast.mover.listing import Entry, Kind
 from duecast.mover.scheduler import timed_s
 from duecast.mover.store.disk import DiskStore, open_store
-from duecast.mover.store.files import delete_tree
+from duecast.mover.store.files import delete_tree, opened
 from duecast.mover.store.interface import Copy, Damaged, Store
 from duecast.mover.store.survey import write_listing
 
 log = logging.getLogger(__name__)
 
-FILES = 200
+BATCHES, BATCH_FILES = 9, 25
+LANDING_PER_CREATION = 3.0
+"""A landing also reads the listing, syncs the file and looks at it again. On ext4 that makes it twice as long."""
 PACKED_FILES, PACKED_FILE_BYTES = 8, 250_000
 SAVED_CHANGE = 0.2
 """Costs are saved again when one has moved by this share."""
@@ -104,7 +106,7 @@ def probe(store: Store) -> Work:
         try:
             with open_store(folder, ()) as scratch:
                 tiny_s = statistics.median(_land_s(_arrive(scratch, 1, 10)) for _ in range(3))
-                files_s = _land_s(_arrive(scratch, FILES, 10))
+                batch_s = statistics.median(timed_s(partial(_create_files, scratch))[1] for _ in range(BATCHES))
                 packed = _arrive(scratch, PACKED_FILES, PACKED_FILE_BYTES)
                 dataset = packed.stored.dataset
                 unpack_s = _land_s(packed)
@@ -112,8 +114,20 @@ def probe(store: Store) -> Work:
                 hash_s = timed_s(partial(packed.verify, dataset.whole))[1]
         finally:
             delete_tree(folder)
-    # The fixed cost is not taken off the others. So short a probe had better err on the slow side.
-    return Work(tiny_s, files_s / FILES, unpack_s / dataset.packed_bytes, hash_s / dataset.size_bytes)
+    file_s = LANDING_PER_CREATION * batch_s / BATCH_FILES
+    # The fixed cost is not taken off the bytes. So short a probe had better err on the slow side.
+    return Work(tiny_s, file_s, unpack_s / dataset.packed_bytes, hash_s / dataset.size_bytes)
+
+
+def _create_files(store: Store) -> None:
+    """Not by a landing, which syncs so few files one by one, and would be several times slower than a large one."""
+    with store.scratch() as folder:
+        folder.mkdir()
+        for number in range(BATCH_FILES):
+            with opened(folder / str(number), os.O_WRONLY | os.O_CREAT) as file:
+                os.write(file, b"probe")
+                os.fchmod(file, 0o644)
+                os.utime(file)
 
 
 def _arrive(store: DiskStore, files: int, file_bytes: int) -> Copy:
@@ -139,10 +153,9 @@ def _land_s(copy: Copy) -> float:
 
 def _evict(copy: Copy) -> None:
     """A replica that is hashed again has seldom stayed in the page cache."""
-    with os.scandir(copy.location) as files:
-        for file in files:
-            with open(file, "rb") as opened:  # noqa: PTH123 (it is no Path)
-                os.posix_fadvise(opened.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+    for path in Path(copy.location).iterdir():
+        with opened(path, os.O_RDONLY) as file:
+            os.posix_fadvise(file, 0, 0, os.POSIX_FADV_DONTNEED)
 
 
 async def _save(keeper: Keeper, costs_s: Work) -> None:
