@@ -75,8 +75,6 @@ That takes 0.07 to 0.16 s. Each real landing or verification then corrects the c
 factor of two, so that one frozen job cannot make a site refuse everything (`mover/core/speedometer.py`). The store
 remembers the result. A site reports a third of what it has measured.
 
-@MEASURED@
-
 Space is counted as the disk counts it: a replica by the blocks that its files really got. The file system is asked every
 heartbeat, and whatever datasets have grown by since is taken off, so no inventory shows a landing with the free space
 from before it (`mover/core/space.py`).

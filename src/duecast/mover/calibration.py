@@ -68,6 +68,7 @@ async def _keep_calibrated(keeper: Keeper, saved_s: Work | None, tried: asyncio.
             await asyncio.sleep(random.uniform(0, RETRY_S))
         else:
             speedometer.costs_s = saved_s
+            log.info("promises can count on %s", speedometer.speeds)
             await _save(keeper, saved_s)
     tried.set()
     while True:

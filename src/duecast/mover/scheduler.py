@@ -52,7 +52,7 @@ _own = _Own()
 def give_way(step_bytes: int = 0) -> None:
     """Call before each small step of any long loop. On a thread that runs no job it does nothing."""
     if job := _own.job:
-        job.bulk = step_bytes >= BULK_BYTES
+        job.bulk, job.steps = step_bytes >= BULK_BYTES, job.steps + 1 + step_bytes // BULK_BYTES
         job.wait_for_turn()
         job.stepped_s = time.monotonic()
 

@@ -5,7 +5,7 @@ import pytest
 from msgspec.structs import replace
 
 from duecast.model.orders import Duty
-from duecast.mover.core.turns import BACKGROUND_SHARE, MAX_SIDE_BY_SIDE, MAX_STARTED, SLICE_S, Job, Turns
+from duecast.mover.core.turns import BACKGROUND_SHARE, MAX_SIDE_BY_SIDE, MAX_STARTED, SHORT_STEPS, SLICE_S, Job, Turns
 from tests.mover.core.story import DATA, Story
 
 PATIENCE_S = 0.25
@@ -17,6 +17,10 @@ def turns_of(*jobs: Job) -> Turns:
     for job in jobs:
         turns.add(job)
     return turns
+
+
+def long_job(*, bulk: bool = False) -> Job:
+    return Job(bulk=bulk, steps=SHORT_STEPS)
 
 
 def shares(turns: Turns, *, transferring: bool = False) -> dict[Job, float]:
@@ -55,16 +59,21 @@ def test_jobs_that_hang_take_a_bounded_number_of_threads() -> None:
 
 @pytest.mark.parametrize("transferring", [False, True])
 def test_work_with_no_promise_yields_but_does_not_starve(transferring: bool) -> None:
-    promised, background = [] if transferring else [Job("100")], [Job(bulk=True), Job(), Job()]
+    promised, background = [] if transferring else [Job("100")], [long_job() for _ in range(3)]
     found = shares(turns_of(*promised, *background), transferring=transferring)
     assert [found[job] for job in promised] == [1] * len(promised)
     assert [found[job] for job in background] == pytest.approx([BACKGROUND_SHARE / 3] * 3, abs=0.01)
 
 
 def test_jobs_on_small_files_take_turns_and_large_ones_run_side_by_side() -> None:
-    small, large = [Job() for _ in range(5)], [Job(bulk=True) for _ in range(2 * MAX_SIDE_BY_SIDE)]
+    small, large = [long_job() for _ in range(5)], [long_job(bulk=True) for _ in range(2 * MAX_SIDE_BY_SIDE)]
     assert list(shares(turns_of(*small)).values()) == pytest.approx([1 / 5] * 5, abs=0.02)
     assert list(shares(turns_of(*large)).values()) == pytest.approx([1 / 2] * len(large), abs=0.01)
+
+
+def test_short_jobs_run_to_their_end_in_order_however_long_their_syncs_take() -> None:
+    jobs = [Job() for _ in range(64)]
+    assert shares(turns_of(*jobs)) == dict.fromkeys(jobs[:MAX_SIDE_BY_SIDE], 1)
 
 
 def test_a_promise_that_has_passed_or_was_given_up_goes_after_those_that_can_be_kept() -> None:

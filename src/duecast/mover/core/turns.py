@@ -22,7 +22,8 @@ SLICE_S = 0.01
 BACKGROUND_SHARE = 0.15
 MAX_SIDE_BY_SIDE = 4
 """Of the jobs with no promise, if all but one of them `can_share`."""
-SHORT_SLICES = 3
+SHORT_STEPS = 200
+"""A job keeps its turn for so many steps. Taking turns would only make all of a crowd of short jobs end last."""
 MAX_STARTED = 128
 """Of the promised jobs, and of the others. Each holds a thread and a few open files."""
 
@@ -40,15 +41,19 @@ class Job:
     """Its last step was a large block, which needs little of the interpreter. Small files need all of it."""
     is_abandoned: bool = False
     """No request names its dataset here any more, so the space that it would fill may be another's."""
-    slices: int = 0
-    """How many have ended while it had a turn, if it has no promise."""
+    steps: int = 0
+    """So far. A large block counts as several."""
     is_awaited: bool = False
     """Another promised job has had to wait for it."""
 
     @property
+    def is_short(self) -> bool:
+        return self.steps < SHORT_STEPS
+
+    @property
     def can_share(self) -> bool:
         """Two jobs on small files take longer side by side than in turn. A short job mostly waits for its syncs."""
-        return self.bulk or self.slices < SHORT_SLICES
+        return self.bulk or self.is_short
 
 
 class Turns:
@@ -117,16 +122,16 @@ class Turns:
             self._background.append(self._waiting.popleft())
         if now_s - self._rotated_s >= SLICE_S:
             self._rotated_s = now_s
-            for job in self._running:
-                job.slices += 1
-            self._background = deque(sorted(self._background, key=lambda job: job in self._running))
+            self._background = deque(
+                sorted(self._background, key=lambda job: job in self._running and not job.is_short)
+            )
         self._on_credit = False
         if pressed and self._credit_s <= 0:
             return []
         blocked = [job for job in self._background if self._is_blocked(job, now_s)]
         ready: list[Job] = []
         for job in self._background:
-            if len(ready) == (1 if pressed else MAX_SIDE_BY_SIDE):
+            if len(ready) == MAX_SIDE_BY_SIDE:
                 break
             if job not in blocked and (job.can_share or all(other.can_share for other in ready)):
                 ready.append(job)
