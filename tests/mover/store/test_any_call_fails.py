@@ -137,7 +137,12 @@ def removal(site: Site, _: object) -> Iterator[Callable[[], None]]:
     site.land()
     meddle(site.replica)
     yield site.remove
-    assert has_lost_nothing(site)
+    if (stayed := site.replica / "in" / "small").exists():  # there was no room to move it
+        assert stayed.read_text() == "edited"
+        assert (site.replica / "in" / "added").exists()
+        stayed.unlink()
+    else:
+        assert has_lost_nothing(site)
     assert [path.name for path in site.replica.rglob("*")] == ["in", "added"]
     assert not [*site.folder.glob("datasets/*"), *site.folder.glob("removed/*"), *site.folder.glob("scrap/*")]
 

@@ -201,6 +201,22 @@ def test_a_repair_never_touches_an_original(copy: Copy, original: Copy, root: Pa
     assert (describe(root / "tree"), describe(Path(original.location))) == (changed, good)
 
 
+def test_a_removal_makes_room_on_a_full_disk_even_if_the_replica_was_edited(
+    original: Copy, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def full(*_: object, dir_fd: int | None = None) -> None:
+        raise OSError(errno.ENOSPC if dir_fd else errno.EEXIST, "full")
+
+    with open_store(tmp_path / "target", []) as target:
+        copy = fill(target.create(original.manifest), original)
+        assert copy.land(1.0)
+        Path(copy.location, "-rf").write_text("edited")
+        monkeypatch.setattr(os, "mkdir", full)
+        target.remove(copy)
+        target.sweep()
+    assert [path.read_text() for path in Path(copy.location).iterdir()] == ["edited"]
+
+
 def test_a_removal_in_the_middle_of_a_check_is_not_taken_for_damage(
     original: Copy, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:

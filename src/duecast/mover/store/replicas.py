@@ -130,13 +130,21 @@ class _Pruner:
                 stat.S_ISREG(found.st_mode) and not same_time(found, entry.mtime_ns)
             ):
                 if not any(kept[: len(path)] == path for kept in self._spared):
-                    self._displacer.take(entry.name, folder, path)
+                    self._displace(entry.name, folder, path)
             elif entry.kind == Kind.FOLDER:
                 with _writable(entry.name, folder) as child:
                     self.empty(child, path)
                 _remove_if_empty(entry.name, folder)
             else:
                 os.unlink(entry.name, dir_fd=folder)
+
+    def _displace(self, name: bytes, folder: int, path: Names) -> None:
+        """On a full disk it stays where it is, since the removal may be what is to make room."""
+        try:
+            self._displacer.take(name, folder, path)
+        except OSError as error:
+            if error.errno not in (errno.ENOSPC, errno.EDQUOT):
+                raise
 
 
 def _remove_if_empty(name: Path | bytes, parent: int | None) -> bool:
