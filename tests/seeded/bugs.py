@@ -113,7 +113,7 @@ _KEYS = count()
 BUGS = {
     "a cause is guessed": _output(_blame_the_destination, "a warning names only real failures"),
     "a yes is not saved": _unsaved("request/", "an answer survives a failover"),
-    "a declared loss is not saved": _unsaved("link/", "a declared rate binds"),
+    "a declared loss is not saved": _unsaved("link/", "a declared rate binds").under("declared_loss failover"),
     "a declared loss is not ordered": _orders(
         lambda orders: replace(
             orders, serves={}, pulls=tuple(replace(pull, rates=((0.0, 2 * 10**7),)) for pull in orders.pulls)

@@ -20,7 +20,7 @@ LONGEST_SLOTS = 3
 
 class Faults:
     def __init__(self, cluster: Cluster, users: Users, only: str | None) -> None:
-        """`only` names one of the methods below, to hunt for a bug that needs that fault."""
+        """`only` names some of the methods below, with spaces between, to hunt for a bug that needs those faults."""
         self._cluster, self._users, self._world, self._rng = cluster, users, cluster.world, cluster.world.rng
         self._hit: dict[tuple[str, ...], Outage] = {}
         """Sites, links and CONTROL: each suffers one fault at a time."""
@@ -35,7 +35,7 @@ class Faults:
         if only == STORAGE:
             self._kinds = [*self._kinds[:2], self._fail_syncs, self._fill_disk, self._shorten_file]
         elif only:
-            self._kinds = [getattr(self, f"_{only}")]
+            self._kinds = [getattr(self, f"_{name}") for name in only.split()]
 
     @property
     def active(self) -> bool:
