@@ -35,7 +35,7 @@ async def shell_around(
     """Without workers no search ever ends, which will do for calls that need none."""
     term: Any = SimpleNamespace(commit=commit, holds=lambda: True)
     clock: Any = SimpleNamespace(now_s=lambda: stage.now_s)
-    commits, pool = Commits(term, clock, Metrics(), lambda _: None), Pool(workers, clock.now_s)
+    commits, pool = Commits(term, clock, Metrics(), lambda _: None), Pool(workers, clock.now_s, Metrics())
     scheduler = Scheduler(clock, commits, pool, Metrics())
     pool.follow(stage.core.planner)
     async with asyncio.TaskGroup() as tasks:

@@ -34,7 +34,7 @@ class Controller:
         self.cluster, self.name, self.credentials, self.peers = cluster, name, credentials, peers
         self.clock = ClusterClock(len(cluster.sites))
         self.metrics = Metrics()
-        self.pool = Pool(cluster.controllers[name].workers or default_size(), self.clock.now_s)
+        self.pool = Pool(cluster.controllers[name].workers or default_size(), self.clock.now_s, self.metrics)
         self.standing = Standing(cluster, name, peers, self.clock)
         self.sessions = Sessions(cluster, self.clock, self.metrics, self.standing.turned_away)
         self.warm = False

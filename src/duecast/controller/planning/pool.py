@@ -32,6 +32,7 @@ from duecast.controller import timing
 from duecast.controller.errors import Busy, Failed
 from duecast.controller.planning import worker as protocol
 from duecast.controller.state_machine.tasks import Found, Search
+from duecast.controller.telemetry.metrics import Metrics
 from duecast.net.tasks import first_to_end
 from duecast.planner.replica import Feed
 from duecast.planner.state import Planner
@@ -109,8 +110,8 @@ class _Queue:
 
 
 class Pool:
-    def __init__(self, size: int, now_s: Callable[[], float]) -> None:
-        self._size, self._now_s = size, now_s
+    def __init__(self, size: int, now_s: Callable[[], float], metrics: Metrics) -> None:
+        self._size, self._now_s, self._metrics = size, now_s, metrics
         self._feed: Feed | None = None
         self.started = asyncio.Event()
         """The fork server has loaded the planner, so workers can be had at once."""
@@ -218,6 +219,7 @@ class Pool:
     def _release(self, worker: _Worker) -> None:
         if job := worker.job:
             queue, took_s = self._queues[job.caller], time.monotonic() - worker.began_s
+            self._metrics.searched(took_s)
             queue.running, queue.usual_s = queue.running - 1, queue.usual_s + (took_s - queue.usual_s) / 8
             job.workers, worker.job = [each for each in job.workers if each is not worker], None
 

@@ -14,7 +14,8 @@ from duecast.planner.backfill.fetches import Backfill
 from duecast.planner.state import Planner
 from duecast.planner.timetable.plans import Promise
 
-WAIT_FOR_EACH_DUTY_S = 0.005
+DUTIES_PER_S = 8000
+"""Orders that are in no hurry are spaced so that, to all sites together, they list no more duties than this."""
 
 
 class OrderBook:
@@ -119,7 +120,8 @@ class OrderBook:
             if any(promised_s < self.reach_round * settings.round_s for _, promised_s in duty.promises):
                 self.renew(site)
             else:  # no hurry, and orders list every duty, so the cost of each yes would grow with their number
-                self._renew_after(site, min(settings.slot_s, len(self._duties[site]) * WAIT_FOR_EACH_DUTY_S))
+                gap_s = len(self._duties[site]) * len(self._duties) / DUTIES_PER_S
+                self._renew_after(site, min(settings.slot_s, gap_s))
 
     def has_duty(self, site: int, dataset: str) -> bool:
         return dataset in self._duties[site]

@@ -37,6 +37,7 @@ class Metrics:
         self._answer = seconds("answer", "From a call's arrival to its answer.", "operation")
         self._commit = seconds("commit", "One write to the ledger.")
         self._replan = seconds("replan", "A replan or a repair.", buckets=(*_SECONDS[3:], 30, 100, 300))
+        self._search = seconds("search", "A search in a planning worker, from its start to its result.")
         self._calls = counter("calls", "Calls of the API.", "operation", "status")
         self._written = counter("ledger_written_bytes", "Values written to the ledger.")
         self.from_movers = counter("received_from_movers_bytes", "Inventories, without their headers.")
@@ -56,6 +57,9 @@ class Metrics:
     def committed(self, took_s: float, size_bytes: int) -> None:
         self._commit.observe(took_s)
         self._written.inc(size_bytes)
+
+    def searched(self, took_s: float) -> None:
+        self._search.observe(took_s)
 
     def replanned(self, took_s: float) -> None:
         self._replan.observe(took_s)
@@ -88,6 +92,9 @@ class Metrics:
             "starved": _starved_s(),
             "received_bytes_per_s": samples["duecast_received_from_movers_bytes_total"],
             "sent_bytes_per_s": samples["duecast_sent_to_movers_bytes_total"],
+            "searches_per_s": samples["duecast_search_seconds_count"],
+            "busy_workers": samples["duecast_search_seconds_sum"],
+            "ledger_busy": samples["duecast_commit_seconds_sum"],
             "ledger_writes_per_s": samples["duecast_commit_seconds_count"],
             "ledger_bytes_per_s": samples["duecast_ledger_written_bytes_total"],
         }
