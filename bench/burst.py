@@ -110,7 +110,7 @@ async def persist(client: AsyncClient, submission: Submission) -> crowd.Answer:
     for _ in range(10):
         with suppress(Unavailable):
             return crowd.Answer((await crowd.submit(client, submission)).view, time.monotonic() - began_s)
-    raise SystemExit("no answer at all")
+    raise RuntimeError("no answer at all")
 
 
 async def insist(client: AsyncClient, submissions: Sequence[Submission], over_s: float) -> list[crowd.Answer]:

@@ -59,7 +59,7 @@ def test_faults_that_damage_nothing_cost_a_newcomer_nothing_however_long_they_go
     stage = Stage("a-b b-c")
     stage.promise("a", "b", 100, 400)
     stage.core.declare(CapacityChange("b", "c", 0, failure=True), CALLER, stage.now_s)
-    stage.core.work(stage.now_s)
+    assert not stage.core.takes_newcomers(stage.now_s)
     stage.now_s += 5
     assert not stage.core.settled
     stage.promise("a", "b", 100, 60)

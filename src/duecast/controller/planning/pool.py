@@ -69,6 +69,8 @@ class Job:
     deadline_s: float
     """On the monotonic clock. The search is cut short there, and gives its result for having found nothing."""
     deliver: Callable[[object], None]
+    again: bool = False
+    """Its call has had a search already, and so its wait. It goes before its caller's others, and is never shed."""
     workers: list["_Worker"] = field(default_factory=list)
     begun: bool = False
     deaths: int = 0
@@ -149,10 +151,9 @@ class Pool:
     def has_backlog(self, caller: Hashable) -> bool:
         return caller in self._queues and bool(self._queues[caller].waiting)
 
-    def start(self, job: Job, *, again: bool = False) -> None:
-        """A search that is run `again` has had its wait already, and goes before its caller's others."""
+    def start(self, job: Job) -> None:
         queue = self._queues.setdefault(job.caller, _Queue())
-        (queue.waiting.appendleft if again else queue.waiting.append)(job)
+        (queue.waiting.appendleft if job.again else queue.waiting.append)(job)
         self._dispatch()
         self._shed(job.caller)
 
@@ -169,7 +170,11 @@ class Pool:
     def _dispatch(self) -> None:
         while self._idle and (caller := self._next_caller()):
             queue = self._queues[caller[0]] = self._queues.pop(caller[0])
-            self._assign(queue.waiting.popleft(), self._idle.pop())
+            job = queue.waiting.popleft()
+            if job.deadline_s - time.monotonic() < min(queue.usual_s, timing.QUEUE_S / 2) and not job.again:
+                job.deliver(Busy("no planning worker was free in time"))  # a search that is cut short helps nobody
+            else:
+                self._assign(job, self._idle.pop())
 
     def _next_caller(self) -> tuple[Hashable] | None:
         spare = len(self._idle) > 1
@@ -195,6 +200,8 @@ class Pool:
         queue, rivals = self._queues[caller], sum(bool(each.waiting or each.running) for each in self._queues.values())
         share = max(1, self._size - 1) / max(1, rivals)
         while caller is not REPLAN and (len(queue.waiting) - 1) * queue.usual_s > timing.QUEUE_S * share:
+            if queue.waiting[-1].again:
+                break
             queue.waiting.pop().deliver(Busy("this token asks more than its share of the planner can answer"))
 
     # What workers say.
@@ -234,7 +241,8 @@ class Pool:
             log.warning("planning worker %d ended in the middle of a search", worker.pid)
             orphan.deaths += 1
             if orphan.deaths < MAX_DEATHS or orphan.caller is REPLAN:
-                self.start(orphan, again=True)
+                orphan.again = True
+                self.start(orphan)
             else:
                 orphan.deliver(Busy("the planning workers keep ending"))
 

@@ -57,7 +57,7 @@ class _Call:
     asleep: bool = False
     """It has asked, and there is none yet."""
     timer: asyncio.TimerHandle | None = None
-    searches: int = 0
+    has_searched: bool = False
     waiters: int = 0
     outcome: object = field(default_factory=lambda: Unavailable("the leader changed; the outcome is unknown"))
     released: asyncio.Event = field(default_factory=asyncio.Event)
@@ -205,18 +205,19 @@ class Scheduler:
 
     def _begin_search(self, call: _Call, search: Search[object]) -> None:
         now_s = time.monotonic()
-        deadline_s, again = min(call.deadline_s, now_s + search.limit_s), call.searches > 0
-        call.job, call.searches = Job(call.caller, search, deadline_s, partial(self._deliver, call)), call.searches + 1
+        deadline_s = min(call.deadline_s, now_s + search.limit_s)
+        call.job = Job(call.caller, search, deadline_s, partial(self._deliver, call), again=call.has_searched)
+        call.has_searched = True
         if deadline_s <= now_s or (search.optional and self._pool.has_backlog(call.caller)):
             self._deliver(call, OutOfTime())
             return
         if deadline_s < math.inf:
             call.timer = asyncio.get_running_loop().call_later(deadline_s + GRACE_S - now_s, self._expire, call)
-        self._pool.start(call.job, again=again)
+        self._pool.start(call.job)
 
     def _expire(self, call: _Call) -> None:
         assert call.job
-        searched = call.searches > 1 or call.job.begun
+        searched = call.job.again or call.job.begun
         self._pool.cancel(call.job)
         self._deliver(call, OutOfTime() if searched else Busy("no planning worker was free in time"))
 

@@ -14,8 +14,9 @@ from duecast.planner.backfill.fetches import Backfill
 from duecast.planner.state import Planner
 from duecast.planner.timetable.plans import Promise
 
-DUTIES_PER_S = 8000
-"""Orders that are in no hurry are spaced so that, to all sites together, they list no more duties than this."""
+DUTIES_PER_S, MIN_SITES = 8000, 40
+"""Orders that are in no hurry are spaced so that, to all sites together, they list no more duties than this.
+A smaller backbone is counted as one of MIN_SITES, since each mover has to read its own too."""
 
 
 class OrderBook:
@@ -120,7 +121,7 @@ class OrderBook:
             if any(promised_s < self.reach_round * settings.round_s for _, promised_s in duty.promises):
                 self.renew(site)
             else:  # no hurry, and orders list every duty, so the cost of each yes would grow with their number
-                gap_s = len(self._duties[site]) * len(self._duties) / DUTIES_PER_S
+                gap_s = len(self._duties[site]) * max(MIN_SITES, len(self._duties)) / DUTIES_PER_S
                 self._renew_after(site, min(settings.slot_s, gap_s))
 
     def has_duty(self, site: int, dataset: str) -> bool:

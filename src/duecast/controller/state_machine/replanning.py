@@ -23,11 +23,14 @@ from duecast.planner.repair.replan import (
     still_promised,
 )
 from duecast.planner.state import Planner
+from duecast.planner.timetable.plans import END, FIRST
 from duecast.planner.timetable.table import Limit
 from duecast.planner.validation import totals_problem
 
 LONG_REPAIR_S = 4.0
 """A newcomer cannot wait for a repair that has taken this long. It gets the rounds that the repair cannot use."""
+LARGE_PLAN, WORTH_RELEASING = 2000, 0.03
+"""A plan of so many bookings keeps those that were done early, until they come to this share of it."""
 MAX_REPAIRS = 4
 """In one replan. A repair is run again if a step of it no longer fitted when it reached the leader."""
 FEW_PROMISES = 12
@@ -107,8 +110,7 @@ class Replanner:
         self._capacity.refresh(planner.now_s)
         yield from self._attribute_losses()
         damaged = yield from losses.before_repair()
-        stale, self._sites.stale_datasets = self._sites.stale_datasets, set()
-        yield from release(planner, stale)
+        yield from release(planner, self._take_stale(damaged))
         for _ in range(MAX_REPAIRS if find_damaged(planner) else 0):
             repairs = Search[None](partial(_repair, faults > self._faults_repaired))
             if (yield from self._commit_steps(repairs, Limit.CAPACITY)):
@@ -119,6 +121,20 @@ class Replanner:
         self._faults_repaired = faults
         if not self.repairing:
             self._repairing_since_s, self._depleted = math.inf, set()
+
+    def _take_stale(self, damaged: set[str]) -> set[str]:
+        """The datasets to reconcile now. A plan that changes is checked, saved and replicated whole."""
+        sites, promises = self._sites, self._planner.promises
+        stale, sites.stale_datasets = sites.stale_datasets, set()
+        for promise in promises.values() if sites.arrivals else ():
+            if arrived := sites.arrivals.get(promise.dataset.id):
+                bookings = promise.plan.bookings
+                is_small = len(bookings) < LARGE_PLAN or promise.id in damaged
+                if is_small or arrived >= WORTH_RELEASING * (bookings[:, END] - bookings[:, FIRST]).sum():
+                    stale.add(promise.dataset.id)
+        for dataset in stale:
+            sites.arrivals.pop(dataset, None)
+        return stale
 
     def _attribute_losses(self) -> Task[None]:
         """What a fault took from a plan must be recorded before a repair replaces that plan."""

@@ -118,6 +118,7 @@ class Requests:
         # The leader has checked this plan against the holdings, so a new leader need not check it again.
         if promise.plan.served <= promise.destinations and all(each is record for each in self.active.get(dataset, ())):
             self._sites.stale_datasets.discard(dataset)
+            self._sites.arrivals.pop(dataset, None)
         else:
             self._sites.stale_datasets.add(dataset)
         self.publish_plan(promise, save=False)

@@ -7,6 +7,7 @@ knowing just what a full inventory would have told it, at a cost that does not d
 """
 
 import math
+from collections import Counter
 from collections.abc import Mapping
 from dataclasses import dataclass, field
 from itertools import islice
@@ -117,8 +118,10 @@ class Sites:
         """Those of them whose links have died meanwhile. They were away, though never called down."""
         self._heard_any_s = -math.inf
         self._troubles: dict[str, TroublesRecord] = {}
+        self.arrivals: Counter[str] = Counter()
+        """For each pinned dataset, the chunks that have arrived anywhere since its plans were last reconciled."""
         self.stale_datasets: set[str] = set()
-        """Whose holdings have changed since the last replan."""
+        """The datasets whose plans the next replan must reconcile, however few chunks have arrived."""
         self.pinned: dict[str, tuple[int, int]] = {}
         """For each dataset with an active request, the (term, version) of the first orders that say to keep it."""
         self.began_s = self._checked_s = 0.0
@@ -350,6 +353,7 @@ class Sites:
 
     def unpin(self, dataset: str) -> None:
         del self.pinned[dataset]
+        self.arrivals.pop(dataset, None)
         for site, chunks in list(self._planner.holdings[dataset].items()):
             state = self._states[site]
             if dataset not in self._planner.landed[site] and state.boot is not None:
@@ -360,8 +364,10 @@ class Sites:
         self, site: int, dataset: str, chunks: int, *, landed: bool = False, allocated: Space | None = None
     ) -> None:
         """Take this to be what the site holds, until it says otherwise."""
-        if self._planner.holdings[dataset].get(site, 0) != chunks:
+        if (before := self._planner.holdings[dataset].get(site, 0)) & ~chunks:
             self.stale_datasets.add(dataset)
+        elif chunks != before and dataset in self.pinned:
+            self.arrivals[dataset] += (chunks ^ before).bit_count()
         self._planner.hold(site, dataset, chunks, landed=landed, allocated=allocated)
         (self._states[site].datasets.add if chunks else self._states[site].datasets.discard)(dataset)
 
