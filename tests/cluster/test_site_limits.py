@@ -40,24 +40,22 @@ def test_tiny_files_are_refused_where_blocks_or_inodes_would_run_out(labs: Labs)
     assert_kept(lab, large, submit(lab, few, "b", 60))
 
 
-def test_space_is_claimed_once_and_for_as_long_as_the_copy_goes_on(labs: Labs) -> None:
-    lab = labs.start(backbone("a-b c-b a-d c-d"), space_bytes={"b": 10 * MB, "d": 10 * MB}, **SMALL)
-    lab.client.declare(CapacityChange("c", "d", 0))
-    rest = publish_noise(lab, "c", "rest", 1_600_000)
-    lab.client.declare(CapacityChange("a", "d", 0))
-
+def test_a_destination_that_was_given_up_keeps_its_space(labs: Labs) -> None:
+    lab = labs.start(backbone("a-b b-c"), space_bytes={"b": 10 * MB}, **SMALL)
     given_up = promise(lab, "a", "b", 6 * MB, 20)
     lab.client.declare(CapacityChange("a", "b", 400_000, failure=True))
     eventually(lambda: events(lab, "will_miss"), 10, "the warning")
     assert_no_space(ask(lab, "c", "b", 6 * MB, 60), "site b has room for")
     lab.client.cancel(given_up.id)
+    eventually(lambda: ask(lab, "c", "b", 6 * MB, 60).promised, 10, "a yes")
 
-    lab.client.declare(CapacityChange("a", "d", None))
-    lab.client.declare(CapacityChange("c", "d", None))
-    first = promise(lab, "a", "d", 8 * MB, 60)
-    eventually(lambda: len(recorded(lab, "d", "transfer")) >= 16, 30, "the first chunks")
+
+def test_chunks_that_have_arrived_count_once(labs: Labs) -> None:
+    lab = labs.start(backbone("a-b"), space_bytes={"b": 10 * MB}, **SMALL)
+    rest, first = publish_noise(lab, "a", "rest", 1_600_000), promise(lab, "a", "b", 8 * MB, 60)
+    eventually(lambda: len(recorded(lab, "b", "transfer")) >= 16, 30, "the first chunks")
     time.sleep(2 * lab.settings.heartbeat_s)
-    second = submit(lab, rest, "d", 60)
+    second = submit(lab, rest, "b", 60)
     assert second.promised, second.refusal
     assert_kept(lab, first, second)
 

@@ -200,9 +200,7 @@ class Planner:
             delivery_problem(self.backbone.graph, promise, self.holdings[dataset.id])
             or capacity_problem(window, before, promise.plan, shared)
             or landing_problem(self.backbone.graph, promise, before, partial(self.landing_shares, dataset))
-            or sending_problem(
-                self.backbone.graph, window.first, before, promise.plan, partial(self.unbooked_senders, promise)
-            )
+            or sending_problem(self.backbone.graph, window.first, before, promise.plan, self.unbooked_senders(promise))
             or site_time_problem(self.site_time, window.first, before, promise.plan, shared)
             or space_problem(self._drafts[0].room, self.disks.room())
         )
@@ -308,6 +306,8 @@ class Planner:
 
     def unbooked_senders(self, promise: Promise) -> set[int]:
         """The sites that would need time booked in order to send. A landing pays for passing on what arrives."""
+        if not self.site_time.limited:
+            return set()
         plan, dataset = promise.plan, promise.dataset
         senders = self.site_time.limited.intersection(self.backbone.tails[link] for link in plan.routes)
         paid = {

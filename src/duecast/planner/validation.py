@@ -104,13 +104,13 @@ def landing_problem(graph: Graph, promise: Promise, before: Plan, needed: Callab
     return None
 
 
-def sending_problem(
-    graph: Graph, first_round: int, before: Plan, after: Plan, unbooked: Callable[[], set[int]]
-) -> str | None:
+def sending_problem(graph: Graph, first_round: int, before: Plan, after: Plan, unbooked: set[int]) -> str | None:
     """Why a site that the plan has newly made a sender would not have the time."""
+    if not unbooked:
+        return None
     senders = set(graph.tail[after.bookings[after.bookings[:, ROUND] >= first_round, LINK]].tolist())
-    new = senders.difference(graph.tail[before.bookings[:, LINK]].tolist())
-    return f"site {min(lacking)} has no time booked to send" if new and (lacking := new & unbooked()) else None
+    lacking = (senders & unbooked).difference(graph.tail[before.bookings[:, LINK]].tolist())
+    return f"site {min(lacking)} has no time booked to send" if lacking else None
 
 
 def site_time_problem(

@@ -272,7 +272,7 @@ class Simulation:
             return
         if mover.up:
             self._land(mover, dataset)
-            self._tick()
+            self._report(mover)
         else:
             mover.begin_landing(dataset)
 
