@@ -32,6 +32,7 @@ Simulated, seed 1, in on-time destination-PB:
 | [refusals.md](refusals.md) | Proving a no, and why it at first failed on `steady` |
 | [elbow-room.md](elbow-room.md) | Letting the cuts decide, and lending a third of the reserve for packing |
 | [reserve.md](reserve.md) | The reserve, sites that are down, and what to give up |
+| [site-resources.md](site-resources.md) | Booking a site's space and time; sharing bookings between requests for one dataset |
 | [peers.md](peers.md) | Amoeba, DCCast, DDCCast and DaRTree, side by side |
 
 ## The controller and the ledger

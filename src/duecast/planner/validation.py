@@ -3,7 +3,7 @@
 It is short, it goes chunk by chunk, and it uses nothing from the code that finds plans.
 """
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable
 
 import numpy as np
@@ -22,6 +22,7 @@ from duecast.planner.timetable.plans import (
     STEPS_PER_ROUND,
     WHOLE_STEP,
     Holdings,
+    Landing,
     Plan,
     Promise,
     as_flags,
@@ -87,11 +88,13 @@ def _chunks_by_cell(parts: Iterable[Ints]) -> defaultdict[tuple[int, int], Chunk
 
 
 def landing_problem(graph: Graph, promise: Promise, before: Plan, needed: Callable[[int], int]) -> str | None:
-    """Why some destination would not land in time. One that was served already is not held to a newer estimate."""
+    """Why some destination would not land in time. One that keeps what it had is not held to a newer estimate."""
     plan = promise.plan
     for site in plan.served - before.served if plan.work is before.work else plan.served:
-        booked, had = (each.landings[site].shares if site in each.landings else 0 for each in (plan, before))
-        if booked < needed(site) and (site not in before.served or booked < had):
+        new, old = (each.landings.get(site, Landing(0, 0, 0)) for each in (plan, before))
+        is_kept = site in before.served and new.shares >= old.shares
+        is_afresh = site not in before.served or new.first_step != old.first_step
+        if not is_kept and not (is_afresh and new.shares >= needed(site)):
             return f"site {site} has too little time booked to land"
     if not plan.landings:
         return None
@@ -129,8 +132,13 @@ def site_time_problem(
     return None
 
 
-def _rows(plans: Iterable[Plan]) -> set[tuple[int, ...]]:
-    return {tuple(row) for plan in plans for row in plan.work.tolist()}
+def _rows(plans: Iterable[Plan]) -> Counter[tuple[int, ...]]:
+    """Each row of work, as often as any one of the plans has it."""
+    rows: Counter[tuple[int, ...]] = Counter()
+    for plan in plans:
+        for row, count in Counter(map(tuple, plan.work.tolist())).items():
+            rows[row] = max(rows[row], count)
+    return rows
 
 
 def space_problem(room_before: Ints, room: Ints) -> str | None:
@@ -165,7 +173,7 @@ def _union(plans: list[Plan]) -> tuple[Ints, Ints]:
         return plans[0].bookings, plans[0].work
     cells = _chunks_by_cell(plan.bookings for plan in plans)
     bookings = np.array([(*cell, 0, chunks.bit_count()) for cell, chunks in cells.items()], np.int64)
-    return bookings.reshape(-1, 4), np.array(list(_rows(plans)), np.int64).reshape(-1, 5)
+    return bookings.reshape(-1, 4), np.array(list(_rows(plans).elements()), np.int64).reshape(-1, 5)
 
 
 @kernel

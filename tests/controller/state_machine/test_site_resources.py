@@ -115,6 +115,24 @@ def test_landings_at_one_site_take_turns() -> None:
     assert stage.submit(stage.publish("c", 10, files=4000), "b", 130).state == "active"
 
 
+@pytest.mark.parametrize("ending", ["complete", "cancelled"])
+def test_a_landing_that_ran_ahead_leaves_its_time_to_the_one_that_it_kept_waiting(ending: str) -> None:
+    stage = slow("a-b", files_per_s=100)
+    first, second = (stage.submit(stage.publish("a", 10, files=9000), "b", within_s) for within_s in (260, 270))
+    for each in first, second:
+        stage.verify("b", each.dataset, each.dataset.whole)
+    stage.wait(150)  # the second was booked to land by now, but the mover has been busy with the first
+    if ending == "complete":
+        stage.verify("b", first.dataset, first.dataset.whole, landed=True)
+    else:
+        stage.core.cancel(first.id, CALLER, stage.now_s)
+    stage.wait(10)
+    stage.fail_over()
+    assert stage.submit(stage.publish("a", 10, files=4000), "b", 100).state == "refused"
+    stage.verify("b", second.dataset, second.dataset.whole, landed=True)
+    assert stage.submit(stage.publish("a", 10, files=4000), "b", 100).state == "active"
+
+
 def test_a_long_landing_leaves_time_for_short_work() -> None:
     stage = slow("a-b b-c", files_per_s=100)
     assert wait_s(stage.submit(stage.publish("a", 10, files=100_000), "b", asap=True)) > 1000

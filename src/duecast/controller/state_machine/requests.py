@@ -27,6 +27,7 @@ from duecast.model.dataset import Dataset
 from duecast.model.fair_share import FairShare
 from duecast.model.orders import Duty, Holding
 from duecast.model.units import format_duration
+from duecast.planner.handover import Handover
 from duecast.planner.state import Planner
 from duecast.planner.timetable.plans import Promise
 
@@ -60,6 +61,7 @@ class Requests:
         """For each tenant, size times the destinations that have not landed."""
         self.losses = Losses(planner, sites, capacity, outbox, self.by_id)
         self.warnings = Warnings(planner, sites, orders, outbox, self.losses, self.by_id)
+        self._handover = Handover(planner)
         self.active_count: Counter[str] = Counter()
         """For each tenant, how many of its requests are active."""
         self._ended: OrderedDict[str, RequestRecord] = OrderedDict()
@@ -280,6 +282,7 @@ class Requests:
             if record.id in checked_for and site in record.waiting:
                 at_s = max(record.submitted_s, min(holding.landed_s or now_s, now_s))
                 self.warnings.landed(record, site, at_s, now_s)
+                self._handover.end_landing(self._planner.promises[record.id], self._number[site])
                 self._complete(record, site)
                 self._save(record)
                 self._end_if_done(record, now_s)
@@ -299,7 +302,9 @@ class Requests:
         self._owe(record, site, -1)
 
     def end(self, record: RequestRecord, state: RequestState, now_s: float) -> None:
-        record.state, record.ended_s = state, now_s
+        record.state, record.ended_s, promise = state, now_s, self._planner.promises[record.id]
+        for site in sorted(promise.destinations):
+            self._handover.end_landing(promise, site)
         self._deactivate(record)
         self.warnings.cancel(record)
         self._outbox.save("plan", record.id, None)

@@ -98,13 +98,17 @@ def estimate_s(
     if site in planner.down:
         return None
     dataset, round_s, links = promise.dataset, planner.settings.round_s, planner.backbone.links_into[site]
+    site_time = planner.site_time
     lacking = dataset.chunks - planner.holdings[dataset.id].get(site, 0).bit_count()
     gains = fill.gains.get(dataset.id, Counter())
     expected_s = math.inf if lacking else now_s
     if gain := sum(gains.get(link, 0) for link in links):
         expected_s = now_s + lacking / gain * (fill.end_round - fill.first_round) * round_s
     if site in promise.plan.served:
-        return max(now_s, min(expected_s, (booked_end or promise.end_round) * round_s))
+        arrival_s = max(now_s, min(expected_s, (booked_end or promise.end_round) * round_s))
+        if not (landing := promise.plan.landings.get(site)):
+            return arrival_s
+        return max(arrival_s, min(arrival_s + site_time.seconds(landing.shares), landing.end_step * site_time.step_s))
     # Given up. Late work goes first on idle links, and those are at least the reserve.
     capacity = planner.timetable.capacity[links, planner.first_round - planner.timetable.origin]
     if not gain and (idle_bytes := int(capacity.sum()) * planner.settings.reserve):

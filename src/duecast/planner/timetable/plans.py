@@ -107,6 +107,10 @@ class Plan:
     def first_round(self) -> float:
         return float(self.bookings[0, ROUND]) if len(self.bookings) else np.inf
 
+    @cached_property
+    def first_work_step(self) -> float:
+        return float(self.work[:, FIRST_STEP].min()) if len(self.work) else np.inf
+
     def until(self, end_round: int) -> Ints:
         """The bookings before that round."""
         return self.bookings[: np.searchsorted(self.bookings[:, ROUND], end_round)]

@@ -52,10 +52,10 @@ class DatasetPlans:
                 del cell[chunks]
             if not cell:
                 del self._cells[link, round_]
-        for row in map(tuple, plan.work.tolist()):
+        for row in _keys(plan.work):
             self._work[row] += sign
             if self._work[row] == max(0, sign):
-                work.append(row)
+                work.append(row[:-1])
             if not self._work[row]:
                 del self._work[row]
         return np.array(bookings, np.int64).reshape(-1, 4), np.array(work, np.int64).reshape(-1, 5)
@@ -67,5 +67,12 @@ class DatasetPlans:
 
     def only_in(self, parts: list[Ints]) -> Ints:
         """The rows of work in these parts of plans that no further plan has, each once."""
-        counts = Counter(tuple(row) for work in parts for row in work.tolist())
-        return np.array([row for row, count in counts.items() if self._work[row] <= count], np.int64).reshape(-1, 5)
+        counts = Counter(key for work in parts for key in _keys(work))
+        return np.array([key[:-1] for key, count in counts.items() if self._work[key] <= count], np.int64).reshape(
+            -1, 5
+        )
+
+
+def _keys(work: Ints) -> list[tuple[int, ...]]:
+    """Each row with a number, since one plan may have several that are alike, and those are not shared."""
+    return [(*row, number) for row, count in Counter(map(tuple, work.tolist())).items() for number in range(count)]

@@ -79,7 +79,8 @@ export class Fields {
   question() {
     if (!this.#named.length || !this.size.value || !this.due.value) return null;
     const size_bytes = this.#chosen?.dataset.size_bytes ?? readSizeBytes(this.size.value);
-    return { source: this.source.value, size_bytes, destinations: this.#named, ...readDue(this.due.value) };
+    const files = Math.max(1, this.#chosen?.dataset.files ?? 1);
+    return { source: this.source.value, size_bytes, files, destinations: this.#named, ...readDue(this.due.value) };
   }
 
   submission() {
