@@ -44,6 +44,7 @@ def test_a_good_plan_passes_and_drifting_totals_are_noticed() -> None:
         (0, [AB, 1, 1, 8], "sent before it arrives"),
         (2, [BC, 2, 2, 10], "sent before it arrives"),
         (3, [BC, 5, 8, 9], "a destination is short"),
+        (3, [BC, 5, 7, 10], "twice"),
         (3, [BC, 6, 8, 10], "too late"),
         (3, [BC, 5, 8, 11], "malformed"),
     ],

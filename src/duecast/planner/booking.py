@@ -139,6 +139,9 @@ def _book_sharing(planner: Planner, promise: Promise, chunks: Chunks, router: Ro
         _part(planner, promise, shared, chunks).lacking,
     )
     with planner.draft() as draft:
+        # Since these chunks were taken out of the plan, a sibling's search may have put some back.
+        rest = _part(planner, promise, promise.plan.bookings, promise.dataset.whole & ~chunks).bookings
+        planner.set_plan(promise, promise.plan.rerouted(rest))
         draft.kept = (
             _append(planner, promise, _part(planner, promise, shared, chunks & ~lacking).bookings)
             and (

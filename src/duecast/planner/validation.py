@@ -32,7 +32,13 @@ from duecast.planner.timetable.site_time import SiteTime
 from duecast.planner.timetable.table import Timetable, Window, overbooked
 
 _HELD, _NEVER = -(2**62), 2**62
-_PROBLEMS = (None, "a booking is malformed or too late", "a chunk is sent before it arrives", "a destination is short")
+_PROBLEMS = (
+    None,
+    "a booking is malformed or too late",
+    "a chunk is sent before it arrives",
+    "a destination is short",
+    "a chunk is sent to a site twice",
+)
 
 
 def delivery_problem(graph: Graph, promise: Promise, holdings: Holdings) -> str | None:
@@ -54,6 +60,8 @@ def _deliver(bookings: Ints, tails: Ints, heads: Ints, wanted: Ints, arrival: In
         for chunk in range(booking[FIRST], booking[END]):
             if arrival[tails[index], chunk] >= booking[ROUND]:
                 return 2
+            if _HELD < arrival[heads[index], chunk] < _NEVER:
+                return 4
             arrival[heads[index], chunk] = min(arrival[heads[index], chunk], booking[ROUND])
     for site in wanted:
         if arrival[site].max() == _NEVER:
