@@ -42,6 +42,7 @@ from duecast.planner.validation import (
     capacity_problem,
     delivery_problem,
     landing_problem,
+    repeat_problem,
     sending_problem,
     site_time_problem,
     space_problem,
@@ -199,6 +200,7 @@ class Planner:
         return (
             delivery_problem(self.backbone.graph, promise, self.holdings[dataset.id])
             or capacity_problem(window, before, promise.plan, shared)
+            or repeat_problem(promise.plan)
             or landing_problem(self.backbone.graph, promise, before, partial(self.landing_shares, dataset))
             or sending_problem(self.backbone.graph, window.first, before, promise.plan, self.unbooked_senders(promise))
             or site_time_problem(self.site_time, window.first, before, promise.plan, shared)

@@ -32,13 +32,7 @@ from duecast.planner.timetable.site_time import SiteTime
 from duecast.planner.timetable.table import Timetable, Window, overbooked
 
 _HELD, _NEVER = -(2**62), 2**62
-_PROBLEMS = (
-    None,
-    "a booking is malformed or too late",
-    "a chunk is sent before it arrives",
-    "a destination is short",
-    "a chunk is sent to a site twice",
-)
+_PROBLEMS = (None, "a booking is malformed or too late", "a chunk is sent before it arrives", "a destination is short")
 
 
 def delivery_problem(graph: Graph, promise: Promise, holdings: Holdings) -> str | None:
@@ -60,8 +54,6 @@ def _deliver(bookings: Ints, tails: Ints, heads: Ints, wanted: Ints, arrival: In
         for chunk in range(booking[FIRST], booking[END]):
             if arrival[tails[index], chunk] >= booking[ROUND]:
                 return 2
-            if _HELD < arrival[heads[index], chunk] < _NEVER:
-                return 4
             arrival[heads[index], chunk] = min(arrival[heads[index], chunk], booking[ROUND])
     for site in wanted:
         if arrival[site].max() == _NEVER:
@@ -93,6 +85,14 @@ def _chunks_by_cell(parts: Iterable[Ints]) -> defaultdict[tuple[int, int], Chunk
         for link, round_, first, end in bookings.tolist():
             cells[link, round_] |= span(first, end)
     return cells
+
+
+def repeat_problem(plan: Plan) -> str | None:
+    """A plan that books a chunk twice on one link would take more when it is alone than when it is shared."""
+    distinct = sum(chunks.bit_count() for chunks in plan.routes.values())
+    return (
+        "a chunk crosses a link twice" if (plan.bookings[:, END] - plan.bookings[:, FIRST]).sum() > distinct else None
+    )
 
 
 def landing_problem(graph: Graph, promise: Promise, before: Plan, needed: Callable[[int], int]) -> str | None:
