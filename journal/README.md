@@ -80,6 +80,8 @@ Simulated, seed 1, in on-time destination-PB:
 | [strict-judges.md](strict-judges.md) | Five loosened checks made strict again, what they then found, and fewer false alarms |
 | [true-causes.md](true-causes.md) | Warnings that are true and stay true; a promise that planned work broke |
 | [typed-causes.md](typed-causes.md) | Causes as recorded facts instead of guessed sentences, and warnings as one state machine |
+| [excuses.md](excuses.md) | A miss is excused only by a fault that hit its own plan; the fault replays under that rule |
+| [no-fault-search.md](no-fault-search.md) | Random legal use with no faults: what it found before and after |
 | [outside-check.md](outside-check.md) | An independent check of the promises |
 | [outside-check-apart.md](outside-check-apart.md) | That check widened, and on 16 separate machines with real power losses |
 
