@@ -61,13 +61,16 @@ with the types against 490, because it tells ten kinds of failure apart where it
 | Before | 131 of 61,736 | 0 | 2 | 3 m 47 s |
 | After | 131 of 61,736 | 0 | 2 | 3 m 47 s |
 
-The least and the median notice are the same for each of the eight faults that cost a promise.
+The least and the median notice are the same for each of the eight faults that cost a promise. With the rebuilt planner and its
+smaller reserve (feb702b) the same scenario has 179 misses and 14 false alarms, and the same least notice. All 14 waited for a site that
+had been down for over an hour and came back just in time, so no grace period would have spared them.
 
 ## How often is there no answer?
 
 Refusing to guess has a price: some misses that a real fault caused now say that no failure is known. The seeded trials inject
 faults that nobody declares, and now also check that every failure which a warning names was injected in that place.
-In 400 trials, 241 warnings named a loss and 4 said that no failure was known.
+In 3,000 trials (`python -m tests.seeded --seeds 3000`, at feb702b) none named a false one. Of 1,939 warnings, **21 (1.1%)** had no
+loss to name. On `stormy`, every warning had one.
 
 ## Other untruths, found by reading
 
