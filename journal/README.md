@@ -40,6 +40,7 @@ Simulated, seed 1, in on-time destination-PB:
 | | |
 |---|---|
 | [replan-in-steps.md](replan-in-steps.md) | A replan that never makes a request wait |
+| [planning-workers.md](planning-workers.md) | Searching in parallel and committing in one place, so that an answer has a deadline |
 | [controller-turns.md](controller-turns.md) | Sharing the leader's one thread |
 | [controller-failover.md](controller-failover.md) | An answer within 10 s, across a failover |
 | [unacknowledged.md](unacknowledged.md) | When a successor may turn a saved yes into a no |

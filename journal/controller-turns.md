@@ -1,5 +1,7 @@
 # Sharing the leader's one thread
 
+*Searches have since left this thread: see [planning-workers.md](planning-workers.md). The fair queue and the group commit remain.*
+
 **The problem.** One thread decides everything: answers, the replan, and what movers report. A look-up takes well under
 a millisecond, an acceptance about 2 ms, and a refusal that searches for an offer about 80 ms. Answers must come within
 1 s at p99 and never beyond 10 s, during a replan and while somebody else storms the API.
