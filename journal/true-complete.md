@@ -63,6 +63,10 @@ Publishing the same tree from a second place used to replace the first. Keeping 
 since users delete either. Both are kept. Which one has a chunk is found by hashing it before it is sent, which needs no
 state that a site's movers would have to share, and costs nothing where there is one place.
 
+A followed link is resolved again at each read, within the site's roots, so nothing about it is stored. At first only a
+crew's lead was given the roots. The test passed for as long as the neighbour happened to call the lead, and failed on
+another machine. A second test now insists that a follower serves.
+
 ## Whose file is it
 
 A repair renamed a new tree over the old one, and deleted that with all that users had put in it.

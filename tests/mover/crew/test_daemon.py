@@ -2,17 +2,22 @@
 
 import asyncio
 import inspect
+import os
+import shutil
 import socket
 import threading
 import time
 from collections import Counter
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
+import msgspec
 import pytest
 from aiohttp import ClientSession, WSServerHandshakeError
 
 from duecast.model.chunks import from_runs
+from duecast.model.dataset import Dataset
 from duecast.model.orders import Duty, Fetch, Orders, Pull
 from duecast.mover.core.crew.messages import Hash, ToLead
 from duecast.mover.core.inlet import Inlet
@@ -336,3 +341,28 @@ async def test_a_follower_whose_store_hangs_steps_out_until_it_answers(
         back.set()
     assert rig.crew("b")["b.3"].state == "follows"
     await until(lambda: rig.crew("b")["b.2"].state == "follows")
+
+
+async def test_a_follower_too_serves_what_lies_behind_a_followed_link_or_in_a_second_original(
+    rig: Rig, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def read(copy: FollowerCopy, *arguments: int) -> Iterator[bytes]:
+        yield from SharedCopy.read(copy, *arguments)
+        served.append(arguments[0])
+
+    served: list[int] = []
+    monkeypatch.setattr(FollowerCopy, "read", lambda copy, *arguments: iter(list(read(copy, *arguments))))
+    (rig.data / "blob").write_bytes(os.urandom(40 * CHUNK_BYTES))
+    (rig.data / "one").mkdir()
+    (rig.data / "one" / "link").symlink_to("../blob")
+    shutil.copytree(rig.data / "one", rig.data / "two", symlinks=True)
+    for place in "one", "two":
+        publication = {"site": "a", "path": str(rig.data / place), "name": "set", "symlinks": "follow"}
+        dataset = msgspec.convert((await rig.call("a", "/v1/publish", publication))[1], Dataset)
+    shutil.rmtree(rig.data / "two")
+    await asyncio.sleep(1)  # until b's movers have spread their connections over a's
+    await rig.order("b", dataset, "a", rate_bps=16_000_000)
+    await until(lambda: rig.landed("b", dataset))
+    assert (rig.replica("b", dataset) / "link").read_bytes() == (rig.data / "blob").read_bytes()
+    assert served
+    assert not rig.troubles("a")

@@ -126,7 +126,7 @@ class _Crewman:
         self._complaint = ""
         log.info("%s follows the lead at %s", self._name, address)
         folder = self._cluster.resolve(self._cluster.sites[self._site].store).resolve()
-        store = FollowerStore(folder, (), buckets_of(self._cluster, self._site))
+        store = FollowerStore(folder, roots_of(self._cluster, self._site), buckets_of(self._cluster, self._site))
         record = self._record.only(FOLLOWERS_EVENTS)
         try:
             async with self._keeper(FollowerKeeper, self._core(FollowerCore), store, record) as keeper:

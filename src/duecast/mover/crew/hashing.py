@@ -13,7 +13,7 @@ from duecast.mover.core.crew.messages import Hash
 from duecast.mover.crew.stores import shown
 from duecast.mover.manifest import HASH_BYTES
 from duecast.mover.store.survey import Hasher
-from duecast.mover.store.tree import Tree
+from duecast.mover.store.tree import FolderTree, Tree
 
 BATCH_BYTES = 256 << 20
 LEAST_BATCHES = 64
@@ -74,7 +74,8 @@ class CrewHasher(Hasher):
             if job is None:
                 await self._work.wait()
             elif batch := job.take():
-                hashes = await ask(Hash(os.fsencode(job.tree.location), job.tree.listing.name, *batch))
+                follows_links = isinstance(job.tree, FolderTree) and bool(job.tree.follows_within)
+                hashes = await ask(Hash(os.fsencode(job.tree.location), job.tree.listing.name, *batch, follows_links))
                 if len(hashes) == (batch[1] - batch[0]) * HASH_BYTES:
                     job.put(batch, hashes)
                 else:

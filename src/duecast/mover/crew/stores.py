@@ -92,14 +92,15 @@ class FollowerStore(SharedStore):
         copy.retire()
 
     def hash(self, job: Hash) -> bytes:
-        return self.hasher.hash_range(self._draft(os.fsdecode(job.location), job.listing), job.first, job.end)
+        draft = self._draft(os.fsdecode(job.location), job.listing, job.follows_links)
+        return self.hasher.hash_range(draft, job.first, job.end)
 
-    def _open_draft(self, location: str, name: str) -> Tree:
+    def _open_draft(self, location: str, name: str, follows_links: bool) -> Tree:
         listing = self._folder / "scrap" / name
         draft = msgspec.msgpack.decode(listing.with_suffix(_DRAFT).read_bytes(), type=Manifest)
         if is_bucket_url(location) and self._buckets:
             return self._buckets.original(location, listing, draft)
-        tree = FolderTree(Path(location), listing, draft)
+        tree = FolderTree(Path(location), listing, draft, follows_within=self._roots if follows_links else ())
         if tree.fingerprint() is None:
             raise Conflict(f"{location!r} is not what the lead sees there; the site's roots must be shared")
         return tree

@@ -79,6 +79,8 @@ class Hash(_Message, frozen=True):
     """A name in the store's scrap."""
     first: ChunkNumber
     end: ChunkNumber
+    follows_links: bool = False
+    """Links that leave the tree were listed as what they lead to."""
 
 
 class Hashed(_Message, frozen=True):
