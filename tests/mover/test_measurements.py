@@ -9,6 +9,7 @@ import pytest
 from duecast.lab.files import write_tiny_files
 from duecast.model.resources import Speeds
 from duecast.mover import calibration
+from duecast.mover.core.speedometer import Work
 from tests.mover.rig import Rig, until
 
 
@@ -21,19 +22,25 @@ def disk_bytes(folder: Path) -> int:
     return sum(512 * path.lstat().st_blocks for path in folder.rglob("*"))
 
 
-async def test_a_site_is_probed_once_but_not_while_its_machine_is_crowded(
+async def test_a_site_is_probed_when_its_machine_is_quiet_and_remembers_the_best_figures(
     idle_rig: Rig, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     rig = idle_rig
-    monkeypatch.setattr(calibration, "is_crowded", lambda: True)
-    monkeypatch.setattr(calibration, "RETRY_S", 0.2)
-    monkeypatch.setattr(calibration, "MAX_PUT_OFF", 1000)
+    monkeypatch.setattr(calibration, "machine_load", lambda: 10.0)
+    monkeypatch.setattr(calibration, "LOOK_S", 0.1)
+    monkeypatch.setattr(calibration, "MAX_LOOKS", 1000)
     await rig.start("a")
     await asyncio.sleep(1)
     assert rig.inventories["a"][-1].speeds == Speeds()
-    monkeypatch.setattr(calibration, "is_crowded", lambda: False)
-    await until(lambda: (rig.folder / "a" / "costs").exists() and rig.inventories["a"][-1].speeds.files_per_s)
+    monkeypatch.setattr(calibration, "machine_load", lambda: 2.0)
+    await until(lambda: rig.inventories["a"][-1].speeds.files_per_s)
+    monkeypatch.setattr(calibration, "probe", lambda _: Work(1, 1e-6, 1, 1))
+    monkeypatch.setattr(calibration, "machine_load", lambda: 0.0)
+    await until(
+        lambda: (rig.folder / "a" / "costs").exists() and rig.inventories["a"][-1].speeds.files_per_s == 330_000
+    )
     speeds = rig.inventories["a"][-1].speeds
+    assert (speeds.hash_bytes_per_s or 0) > 1000
 
     await rig.stop("a")
     monkeypatch.delattr(calibration, "probe")

@@ -5,7 +5,6 @@ It takes under a tenth of a second and 5 MB, since a thousand movers may start o
 """
 
 import asyncio
-import itertools
 import logging
 import math
 import os
@@ -21,7 +20,7 @@ from blake3 import blake3
 
 from duecast.model.errors import Invalid
 from duecast.model.resources import Space
-from duecast.mover.core.speedometer import Work
+from duecast.mover.core.speedometer import LANDING_SHARE, Work
 from duecast.mover.keeper import Keeper, on
 from duecast.mover.listing import Entry, Kind
 from duecast.mover.scheduler import timed_s
@@ -39,12 +38,12 @@ PACKED_FILES, PACKED_FILE_BYTES = 8, 250_000
 SAVED_CHANGE = 0.2
 """Costs are saved again when one has moved by this share."""
 ROOM = Space(16_000_000, 1000)
-"""No probe is made on a disk that has less left."""
-CROWD_PER_CORE = 4
-"""A probe is put off, or thrown away, while more threads than this wait for each core or for a disk. That is usually
-the start of many programs at once, and says nothing about the hours after it."""
-RETRY_S, MAX_PUT_OFF = 60.0, 5
-"""It is tried again at a random moment within that time. A machine that stays crowded is measured as it is."""
+"""No probe is made on a disk that has less left. Real work then corrects the speeds that are assumed."""
+QUIET, CROWDED = 1.0, 4.0
+"""Threads that want each core, or a disk. A mover often starts together with many other programs, and a probe then says
+little about the hours after it. So it waits while the machine is crowded, and is repeated once it is quiet."""
+LOOK_S, MAX_LOOKS, MAX_PROBES = 1.0, 120, 4
+"""The load is looked at about this often. A machine that stays crowded is measured as it is."""
 
 
 async def calibrate(keeper: Keeper, wait_s: float) -> None:
@@ -60,45 +59,50 @@ async def calibrate(keeper: Keeper, wait_s: float) -> None:
 
 
 async def _keep_calibrated(keeper: Keeper, saved_s: Work | None, tried: asyncio.Event) -> None:
-    speedometer, tries = keeper.core.speedometer, itertools.count()
-    while saved_s is None:
-        saved_s = await keeper.threads.jobs.run(partial(_try_probe, keeper.store, insist=next(tries) >= MAX_PUT_OFF))
-        if saved_s is None:
-            tried.set()
-            await asyncio.sleep(random.uniform(0, RETRY_S))
-        else:
-            speedometer.costs_s = saved_s
-            log.info("promises can count on %s", speedometer.speeds)
-            await _save(keeper, saved_s)
+    if saved_s is None:
+        await _probe_until_quiet(keeper, tried)
     tried.set()
     while True:
-        await asyncio.sleep(keeper.core.settings.slot_s)
-        costs_s = speedometer.costs_s or saved_s
-        if not all(math.isclose(*pair, rel_tol=SAVED_CHANGE) for pair in zip(costs_s, saved_s, strict=True)):
+        costs_s = keeper.core.speedometer.costs_s
+        if costs_s and not (saved_s and all(map(partial(math.isclose, rel_tol=SAVED_CHANGE), costs_s, saved_s))):
             await _save(keeper, saved_s := costs_s)
+        await asyncio.sleep(keeper.core.settings.slot_s)
 
 
-def _try_probe(store: Store, *, insist: bool) -> Work | None:
-    def may_go_on() -> bool:
-        return insist or not is_crowded()
+async def _probe_until_quiet(keeper: Keeper, tried: asyncio.Event) -> None:
+    """Other programs can only make a probe slower, so the best figure of each kind counts."""
+    probes: list[Work] = []
+    for look in range(1, MAX_LOOKS + 1):
+        load = machine_load()
+        if load <= QUIET or (not probes and (load <= CROWDED or look == MAX_LOOKS)):
+            if (costs_s := await keeper.threads.jobs.run(partial(_try_probe, keeper.store))) is None:
+                return
+            probes.append(costs_s)
+            keeper.core.speedometer.take_probe(Work(*map(min, zip(*probes, strict=True))))
+            log.info("promises can count on %s", keeper.core.speedometer.speeds)
+            if max(load, machine_load()) <= QUIET or len(probes) == MAX_PROBES:
+                return
+        tried.set()
+        await asyncio.sleep(random.uniform(0, 2 * LOOK_S))
 
+
+def _try_probe(store: Store) -> Work | None:
     try:
         free_bytes, free_inodes, _ = store.vacancy()
-        if free_bytes < ROOM.size_bytes or (free_inodes is not None and free_inodes < ROOM.inodes):
-            return None
-        costs_s = probe(store) if may_go_on() else None
+        if free_bytes >= ROOM.size_bytes and (free_inodes is None or free_inodes >= ROOM.inodes):
+            return probe(store)
     except (OSError, Invalid, Damaged) as error:
         log.warning("cannot measure the store's speeds: %s", error)
-        return None
-    return costs_s if may_go_on() else None
+    return None
 
 
-def is_crowded() -> bool:
+def machine_load() -> float:
+    """At this moment, since the load average lags by a minute."""
     try:
         waiting = re.findall(r"^procs_(?:running|blocked) (\d+)", Path("/proc/stat").read_text(), re.MULTILINE)
     except OSError:
-        return False
-    return sum(map(int, waiting)) > CROWD_PER_CORE * (os.cpu_count() or 1)
+        return 0.0
+    return sum(map(int, waiting)) / (os.cpu_count() or 1)
 
 
 def probe(store: Store) -> Work:
@@ -106,7 +110,7 @@ def probe(store: Store) -> Work:
     with store.scratch() as folder:
         try:
             with open_store(folder, ()) as scratch:
-                tiny_s = statistics.median(_land_s(_arrive(scratch, 1, 10)) for _ in range(3))
+                tiny_s = min(_land_s(_arrive(scratch, 1, 10)) for _ in range(3))
                 batch_s = statistics.median(timed_s(partial(_create_files, scratch))[1] for _ in range(BATCHES))
                 packed = _arrive(scratch, PACKED_FILES, PACKED_FILE_BYTES)
                 dataset = packed.stored.dataset
@@ -116,8 +120,8 @@ def probe(store: Store) -> Work:
         finally:
             delete_tree(folder)
     file_s = LANDING_PER_CREATION * batch_s / BATCH_FILES
-    # The fixed cost is not taken off the bytes. So short a probe had better err on the slow side.
-    return Work(tiny_s, file_s, unpack_s / dataset.packed_bytes, hash_s / dataset.size_bytes)
+    unpack_s = max(unpack_s - tiny_s, unpack_s / 2)
+    return Work(tiny_s / LANDING_SHARE, file_s, unpack_s / dataset.packed_bytes, hash_s / dataset.size_bytes)
 
 
 def _create_files(store: Store) -> None:

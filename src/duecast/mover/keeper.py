@@ -15,7 +15,7 @@ from duecast.model.causes import MAX_ERROR_LENGTH, DiskFull, StorageFailed
 from duecast.model.chunks import Chunks
 from duecast.model.dataset import Dataset
 from duecast.model.errors import Conflict, Invalid, NotFound
-from duecast.mover.core.speedometer import Work
+from duecast.mover.core.speedometer import LANDING_SHARE, Work
 from duecast.mover.core.state import MoverCore
 from duecast.mover.core.turns import Turns
 from duecast.mover.record import Record
@@ -250,7 +250,8 @@ class Keeper:
         await self._attempt(copy, "land", self.threads.jobs.run(work, dataset))
         self._building.discard(copy)
         if sure and copy.has_replica and not was_kept and not copy.in_bucket:
-            self.core.speedometer.observe(Work(1, description.files, description.packed_bytes), took_s)
+            fixed = 1 if self.core.intake.small_writes else LANDING_SHARE
+            self.core.speedometer.observe(Work(fixed, description.files, description.packed_bytes), took_s)
         self.core.landing_ended(dataset, time.monotonic(), sure=sure)
 
     def free(self, dataset: str) -> None:

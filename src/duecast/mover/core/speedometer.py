@@ -18,9 +18,11 @@ PROBE_S, MEMORY_S = 0.1, 10.0
 """Each cost is an average over the work seen so far, up to the second of these. The probe counts as the first."""
 MAX_CORRECTION = 2.0
 """By one job, which may have been frozen halfway."""
-ARRIVAL_SHARE, LOOP_S = 1.0, 0.002
-"""Beside its landing, a dataset's manifest, first chunk and removal take about as many syncs again. Its asks, orders
-and reports take some of the event loop's time."""
+LANDING_SHARE = 0.4
+"""Of a dataset's fixed cost, on a site that does nothing else. The rest is its manifest, first chunk, orders and
+reports. In a stream of small datasets all that goes on beside the landings, and so is part of their time."""
+TRUSTED_S = 1.0
+"""So much real work of a kind counts for more than a probe."""
 MAX_DATASETS_PER_S = 100.0
 """Each takes two asks, of which a link carries 64 in a round trip of up to 200 ms."""
 
@@ -40,6 +42,10 @@ class Speedometer:
         """None until the site has been probed or has done some work."""
         self._evidence_s = [PROBE_S] * len(Work._fields)
 
+    def take_probe(self, probed_s: Work) -> None:
+        kinds = zip(self.costs_s or probed_s, probed_s, self._evidence_s, strict=True)
+        self.costs_s = Work(*(own_s if seen_s >= TRUSTED_S else new_s for own_s, new_s, seen_s in kinds))
+
     def observe(self, work: Work, took_s: float) -> None:
         costs_s = list(self.costs_s or (1 / (MARGIN * speed) for speed in astuple(ASSUMED_SPEEDS)))
         parts_s = [amount * cost_s for amount, cost_s in zip(work, costs_s, strict=True)]
@@ -56,6 +62,6 @@ class Speedometer:
         """To two digits, so that they seldom change."""
         if self.costs_s is None:
             return Speeds()
-        landing_s, *others_s = self.costs_s
-        dataset_s = max((1 + ARRIVAL_SHARE) * landing_s + LOOP_S, 1 / MAX_DATASETS_PER_S / MARGIN)
+        dataset_s, *others_s = self.costs_s
+        dataset_s = max(dataset_s, 1 / MAX_DATASETS_PER_S / MARGIN)
         return Speeds(*(float(f"{1 / (MARGIN * cost_s):.2g}") for cost_s in (dataset_s, *others_s)))
