@@ -242,7 +242,7 @@ class DiskCopy(HeldChunks):
         damaged = self._damaged_in_parts(members(surely))
         with spare_time(check_s) as is_over:
             damaged |= self._damaged_in_parts(others, is_over)
-        if damaged:  # it seldom comes alone
+        if damaged & ~surely:  # nothing gave that damage away, so there may be more
             damaged |= self._damaged_in_parts(members(self.dataset.whole & ~surely & ~damaged))
         return damaged
 
