@@ -35,9 +35,7 @@ def replicated_state(core: Core) -> dict[str, object]:
         "removals": [set(sites[site].removals) for site in names],
         "down": set(planner.down),
         "links": [core._capacity.record(link) for link in range(planner.timetable.links)],
-        "duties": [
-            {dataset: duty.promises for dataset, duty in duties[site].items() if duty.promises} for site in names
-        ],
+        "duties": [{dataset: duty for dataset, duty in duties[site].items() if duty.promises} for site in names],
     }
 
 
