@@ -10,9 +10,9 @@ import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 
-THRESHOLDS = (20_000, 2, 1)
-"""A full collection comes once about 120,000 objects have been added."""
-FREEZE_AFTER_S = 0.02
+THRESHOLDS = (10_000, 1, 1)
+"""A full collection comes once about 70,000 objects have been added."""
+FREEZE_AFTER_S = 0.01
 _FULL = 2
 
 
@@ -49,4 +49,5 @@ def sweep() -> None:
     gc.unfreeze()
     gc.collect()
     gc.freeze()
+    gc.collect()  # Python puts a full collection off until the heap has grown by a quarter of what the last one saw
     gc.enable()

@@ -6,6 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from duecast.controller.state_machine import Core
+from duecast.model.api import CapacityChange
 from duecast.model.orders import Holding, Inventory
 from tests.controller.state_machine.replicated import differences, replicated_state
 from tests.controller.state_machine.stage import CALLER, Stage
@@ -126,7 +127,7 @@ def test_bookings_come_within_reach_of_its_orders_while_it_follows() -> None:
     stage.now_s += 330
     follower.core.lead(10**6, stage.now_s)
     follower.hear_sites(standby=False)
-    (pull,) = follower.core.drain(stage.now_s).orders["b"].pulls
+    (pull,) = follower.core.drain(stage.now_s + 1).orders["b"].pulls
     assert {fetch.dataset for fetch in pull.fetches if fetch.booked} == {view.dataset.id}
 
 
@@ -135,3 +136,21 @@ def test_it_knows_when_the_ledger_is_from_a_later_time_than_its_clock() -> None:
     core = Follower(stage).core
     assert not core.is_ahead_of(stage.now_s)
     assert core.is_ahead_of(stage.now_s - 300)
+
+
+@pytest.mark.parametrize("trouble", [None, "a long outage", "a repair that was never made"])
+def test_newcomers_wait_for_the_first_replan_only_if_promises_may_be_damaged(trouble: str | None) -> None:
+    stage = Stage("a-b")
+    stage.promise("a", "b", 100, 400)
+    stage.wait(40)
+    if trouble == "a long outage":
+        stage.now_s += 100
+    elif trouble:
+        stage.core.declare(CapacityChange("a", "b", 0, failure=True), CALLER, stage.now_s)
+        stage.save()
+    follower = Follower(stage)
+    follower.core.lead(10**6, stage.now_s)
+    assert not follower.core.takes_newcomers(stage.now_s)
+    follower.hear_sites(standby=False)
+    assert follower.core.replan_task(stage.now_s)
+    assert follower.core.takes_newcomers(stage.now_s) == (trouble is None)

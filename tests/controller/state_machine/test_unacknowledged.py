@@ -2,6 +2,7 @@
 
 import pytest
 
+from duecast.controller.state_machine import Core
 from duecast.model.api import RequestView, Submission
 from duecast.model.dataset import Dataset
 from duecast.model.errors import NotFound, Unavailable
@@ -139,3 +140,15 @@ def test_a_yes_beyond_the_reach_of_orders_takes_one_commit() -> None:
     stage = Stage("a-b b-c")
     assert ask(stage, stage.publish("a", 100), within_s=4000).promised
     assert not stage.save().unacknowledged
+
+
+def test_a_retry_is_not_told_yes_before_the_repair_has_shown_that_it_is_lost() -> None:
+    stage, view = unacknowledged_yes("b")
+    stage.now_s += 110
+    stage.core = Core(stage.topology, stage.settings, 10**6, stage.saved, stage.now_s)
+    for site in stage.names:
+        stage.report(site)
+    with pytest.raises(Unavailable):
+        ask(stage, view.dataset)
+    stage.wait(0)
+    assert "will_miss" in [each.state for each in ask(stage, view.dataset).destinations]

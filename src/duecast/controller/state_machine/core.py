@@ -26,7 +26,7 @@ from duecast.controller.state_machine.unacknowledged import Unacknowledged
 from duecast.controller.state_machine.views import request_view, timetable_view
 from duecast.model import api
 from duecast.model.dataset import Dataset, described
-from duecast.model.errors import Conflict, NotFound, Unavailable
+from duecast.model.errors import Conflict, NotFound
 from duecast.model.events import Event
 from duecast.model.orders import Inventory, Orders
 from duecast.model.settings import Settings
@@ -110,6 +110,8 @@ class Core:
         self._capacity.refresh(now_s)
         self._catalogue.lead()
         self._requests.lead(now_s)
+        if self._unacknowledged.inherited:  # its first rounds may have passed without orders
+            self._replanner.note_fault()
         self._links.changed(self._capacity.touched, now_s)
         self._outbox.tell(now_s, "leader", f"term {term} takes over {len(self.planner.promises)} active requests")
 
@@ -139,7 +141,7 @@ class Core:
         if record := self._requests.by_key.get((caller.tenant, key)):
             if record.body not in (digest, body):
                 raise Conflict(f"Idempotency-Key: {key!r} was used for {record.id}, which asked for something else")
-            return self._answer_again(record, self.planner.now_s)
+            return (yield from self._answer_again(record))
         if self._requests.active_count[caller.tenant] >= (limit := self.planner.settings.policy.max_active):
             raise Conflict(f"tenant {caller.tenant} has {limit} active requests; wait, or raise policy.max_active")
         published = self._catalogue.find(submission.dataset, caller.tenant)
@@ -164,14 +166,15 @@ class Core:
         self._requests.add(record, now_s)
         return self.request(id_, now_s)
 
-    def _answer_again(self, record: RequestRecord, now_s: float) -> api.RequestView:
-        """A retry may be the first that its caller hears of a yes, so it must not hide a miss that is due."""
-        if record.id in self._unacknowledged.inherited:
-            raise Unavailable("the leader has changed, and is asking the sites whether this copy has begun")
-        self._warnings.tick(now_s, 0.0)
-        if self.last_call_is_put_off(record.id):
-            raise Unavailable("the leader has changed, and is asking the sites whether this copy has landed")
-        return self.request(record.id, now_s)
+    def _answer_again(self, record: RequestRecord) -> Task[api.RequestView]:
+        """A retry may be the first that its caller hears of a yes, so it waits until it is known if that is lost."""
+        while record.state == "active":
+            if record.id not in self._unacknowledged.inherited and self.takes_newcomers(self.planner.now_s):
+                self._warnings.tick(self.planner.now_s, 0.0)
+                if not self.last_call_is_put_off(record.id):
+                    break
+            yield WAIT
+        return self.request(record.id, self.planner.now_s)
 
     def quote_task(self, question: api.Question, caller: api.Caller, now_s: float) -> Task[api.Quote]:
         check_source(self._topology, question.source, "source")
@@ -258,7 +261,9 @@ class Core:
                 self._requests.landed(dataset, inventory.site, holding, now_s)
         for dataset in sorted(removals := removals - self._sites[site].removals):
             self._catalogue.forget_if_gone(dataset)
-        if is_first or inventory.full or removals:
+        if is_first and not (was_down or removals):
+            self._orders.renew_in_turn(site, now_s)
+        elif is_first or inventory.full or removals:
             self._orders.renew(site, at_once=True)
         elif inventory.troubles:
             self._orders.renew(site)  # they confirm them

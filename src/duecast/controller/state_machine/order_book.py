@@ -1,5 +1,6 @@
 """The orders of every site, kept up to date piece by piece so that a yes costs little."""
 
+import math
 from collections import defaultdict
 from collections.abc import Iterable
 from itertools import chain
@@ -14,6 +15,8 @@ from duecast.planner.backfill.fetches import Backfill
 from duecast.planner.state import Planner
 from duecast.planner.timetable.plans import Promise
 
+TURN_FOR_EACH_DUTY_S = 1e-5
+"""Several times what it takes to encode and send one."""
 DUTIES_PER_S, MIN_SITES = 8000, 40
 """Orders that are in no hurry are spaced so that, to all sites together, they list no more duties than this.
 A smaller backbone is counted as one of MIN_SITES, since each mover has to read its own too."""
@@ -34,9 +37,10 @@ class OrderBook:
         """For each link, the datasets that its sender's last orders let the receiver fetch."""
         self._duties: list[dict[str, Duty]] = [{} for _ in self._backbone.names]
         self._sites_of: defaultdict[str, set[int]] = defaultdict(set)
-        self._due_s = dict.fromkeys(range(len(self._duties)), 0.0)
+        self._due_s: dict[int, float] = {}
         """The sites that need new orders, and how soon."""
-        self._sent_s = [0.0] * len(self._backbone.names)
+        self._sent_s = [-math.inf] * len(self._backbone.names)
+        self._next_turn_s = 0.0
         self.withheld: dict[str, str] = {}
         """Requests that may yet be refused, each with its dataset. No orders fetch that, or name the request."""
 
@@ -57,7 +61,15 @@ class OrderBook:
         else:
             self._renew_after(site, 0.0)
 
+    def renew_in_turn(self, site: int, now_s: float) -> None:
+        """A new leader's first orders mostly repeat the last one's, so they are spread out between its answers."""
+        turn_s = min(max(now_s, self._next_turn_s), self._sites.began_s + self._planner.settings.round_s / 4)
+        self._next_turn_s = turn_s + len(self._duties[site]) * TURN_FOR_EACH_DUTY_S
+        self._due_s[site] = min(turn_s, self._due_s.get(site, turn_s))
+
     def _renew_after(self, site: int, gap_s: float) -> None:
+        if self._sent_s[site] == -math.inf:  # its first orders are yet to come
+            return
         least_s = min(self._planner.settings.heartbeat_s, self._planner.settings.round_s / 10)
         self._due_s[site] = min(self._sent_s[site] + max(least_s, gap_s), self._due_s.get(site, float("inf")))
 
@@ -115,7 +127,7 @@ class OrderBook:
         if self._duties[site].get(duty.dataset.id) != duty:
             self._duties[site][duty.dataset.id] = duty
             self._sites_of[duty.dataset.id].add(site)
-            if self._due_s.get(site) == 0:  # as in a takeover, which assigns every duty
+            if self._due_s.get(site) == 0 or self._sent_s[site] == -math.inf:
                 return
             settings = self._planner.settings
             if any(promised_s < self.reach_round * settings.round_s for _, promised_s in duty.promises):
@@ -148,13 +160,13 @@ class OrderBook:
         self._due_s = dict.fromkeys(range(len(self._duties)), 0.0)
 
     def issue(self, now_s: float) -> dict[str, Orders]:
-        due = sorted(site for site, due_s in self._due_s.items() if due_s <= now_s)
+        # Without a site's inventory its duties might leave out something that it holds, and it would delete that.
+        due = sorted(site for site, due_s in self._due_s.items() if due_s <= now_s and self._sites[site].has_reported)
         self._version += bool(due)
         for site in due:
             del self._due_s[site]
             self._sent_s[site] = now_s
-        # Without a site's inventory its duties might leave out something that it holds, and it would delete that.
-        return {self._backbone.names[site]: self._orders(site, now_s) for site in due if self._sites[site].has_reported}
+        return {self._backbone.names[site]: self._orders(site, now_s) for site in due}
 
     def _orders(self, site: int, now_s: float) -> Orders:
         backbone, rates, removals = self._backbone, self._capacity.rates, self._sites[site].removals

@@ -91,8 +91,22 @@ class Replanner:
             self._repairing_since_s = min(self._repairing_since_s, planner.now_s)
         if self._sites.awaited or (slot == self._slot and not self.repairing and not self._newcomer):
             return None
+        if self._slot is None and self._is_inherited_intact():
+            self._faults_repaired, self._repairing_since_s = self._faults, math.inf
         routine, self._slot, self._newcomer = slot != self._slot, slot, False
         return self._replan(routine=routine)
+
+    def _is_inherited_intact(self) -> bool:
+        """Whether the takeover is the only fault, and has found the plans as they are at the start of any slot.
+
+        Newcomers then need not wait for the first replan, whose length grows with the load.
+        """
+        planner, reach = self._planner, self._requests.losses.inherited_reach
+        recent = reach and planner.now_s - reach.issued_s <= planner.settings.slot_s + planner.settings.round_s
+        if self._faults > 1 or not recent:
+            return False
+        self._capacity.refresh(planner.now_s)
+        return not find_damaged(planner)
 
     def _replan(self, *, routine: bool) -> Task[None]:
         planner, began_s = self._planner, self._planner.now_s
