@@ -13,6 +13,7 @@ import json
 import tempfile
 import time
 from collections.abc import Callable, Iterator, Sequence
+from contextlib import suppress
 from functools import partial
 from itertools import islice
 from pathlib import Path
@@ -21,6 +22,7 @@ from bench.burst import insist, longest_pause_ms, persist
 from duecast.client import AsyncClient
 from duecast.lab import Lab
 from duecast.model.api import Submission
+from duecast.model.errors import Conflict
 from duecast.model.scenario import Scenario, ScenarioRequest
 from tests.controller import crowd
 from tests.controller.records import bugs, session
@@ -31,8 +33,8 @@ REST_S = 10.0
 
 
 async def fill(client: AsyncClient, requests: Iterator[ScenarioRequest], active: int, speedup: float) -> None:
-    """Some land meanwhile, so it may take several goes."""
-    while (lacking := active - (await client.status()).active) > 0:
+    """To a little more than `active`, since some land before the fault."""
+    while (lacking := active * 102 // 100 - (await client.status()).active) > 0:
         if not (batch := list(islice(requests, lacking + active // 100))):
             raise SystemExit("the scenario has too few requests")
         await crowd.at_most(16, partial(persist, client), await crowd.publish_all(client, batch, speedup))
@@ -58,6 +60,9 @@ async def strike(
     assert (await client.status()).term > before.term
     if lab.daemons.running(before.leader):
         lab.daemons.wake(before.leader)
+    for answer in answers:
+        with suppress(Conflict):
+            await client.cancel(answer.view.id)
     return {
         "fault": fault.__name__,
         "active": before.active,
