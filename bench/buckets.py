@@ -10,9 +10,9 @@ from pathlib import Path
 from tempfile import TemporaryDirectory
 
 from duecast.lab.files import write_noise
-from duecast.mover.store.buckets.tree import BucketTree
-from duecast.mover.store.interface import BLOCK_BYTES
-from tests.mover.store.media import BucketSite, FolderSite, fill, lacking
+from duecast.mover.storage.buckets.tree import BucketTree
+from duecast.mover.storage.interface import BLOCK_BYTES
+from tests.mover.storage.media import BucketSite, FolderSite, fill, lacking
 from tests.mover.weed import Weed
 
 CHUNK_BYTES = 1 << 24

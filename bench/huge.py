@@ -30,8 +30,8 @@ from duecast.model.scenario import ScenarioRequest
 from duecast.model.settings import Settings
 from duecast.model.units import TB
 from duecast.mover.manifest import HASH_BYTES, decode_manifest
-from duecast.mover.store.survey import Hasher
-from duecast.mover.store.tree import Tree
+from duecast.mover.storage.survey import Hasher
+from duecast.mover.storage.tree import Tree
 from duecast.simulator.summary import simulate
 from tests.mover.rig import until
 

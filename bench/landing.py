@@ -18,10 +18,10 @@ from tempfile import TemporaryDirectory
 from typing import Any
 from unittest.mock import patch
 
-from duecast.mover.store import syncing
-from duecast.mover.store.disk import open_store
-from duecast.mover.store.interface import Copy
-from tests.mover.store.media import fill
+from duecast.mover.storage import syncing
+from duecast.mover.storage.disk import open_store
+from duecast.mover.storage.interface import Copy
+from tests.mover.storage.media import fill
 
 ALONE: dict[str, Any] = {"HEAD_START_S": 1000.0}
 WAYS: dict[str, dict[str, Any]] = {

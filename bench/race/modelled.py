@@ -25,7 +25,7 @@ from duecast.model.dataset import Dataset
 from duecast.model.orders import Fetch
 from duecast.model.scenario import ScenarioDisk
 from duecast.model.topology import Topology
-from duecast.mover.core.picker import Picker, chunks_of
+from duecast.mover.state_machine.picker import Picker, chunks_of
 from duecast.simulator.movers import Disk, Mover
 
 PAYLOAD_SHARE, ASKS = 0.935, 2

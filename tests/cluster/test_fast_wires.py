@@ -5,7 +5,7 @@ import time
 import pytest
 
 from duecast.model.topology import Link, Site, Topology
-from duecast.mover.core.timing import Timing
+from duecast.mover.state_machine.timing import Timing
 from tests.cluster.fixtures import RATE_BPS, SETTINGS, Labs
 from tests.cluster.witness import promise, wait_until_busy
 from tests.programs import needs_namespaces

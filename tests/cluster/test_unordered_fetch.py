@@ -10,8 +10,8 @@ from duecast.lab import Lab
 from duecast.model.api import Submission
 from duecast.model.dataset import Dataset
 from duecast.mover import protocol
-from duecast.mover.dialer import Dialer
 from duecast.mover.protocol import MANIFEST, Ask, Have, Pace, Piece, Refusal, Watch
+from duecast.mover.transfer.dialer import Dialer
 from tests.cluster.fixtures import RATE_BPS, Labs, backbone, eventually, publish_noise
 
 pytestmark = pytest.mark.cluster

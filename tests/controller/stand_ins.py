@@ -26,8 +26,8 @@ from duecast.model import chunks
 from duecast.model.api import Publication
 from duecast.model.dataset import Dataset, chunk_bytes_for
 from duecast.model.orders import FOLLOW, INVITATION, KNOCK, Fetch, Holding, Inventory, Orders
-from duecast.mover.control import pause_s
-from duecast.mover.dialer import MAX_ORDERS_BYTES, cut
+from duecast.mover.control.sessions import pause_s
+from duecast.mover.transfer.dialer import MAX_ORDERS_BYTES, cut
 from duecast.net import tls
 from duecast.net.patches import WANTED, Patches
 from duecast.net.tasks import first_to_end

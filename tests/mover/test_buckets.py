@@ -17,16 +17,16 @@ import tomli_w
 from duecast.lab.records import read_record
 from duecast.model.errors import Conflict, Invalid
 from duecast.model.resources import Space
-from duecast.mover.core.space import Footprint
-from duecast.mover.core.turns import Turns
 from duecast.mover.scheduler import Scheduler
-from duecast.mover.store.buckets.client import Bucket
-from duecast.mover.store.buckets.tree import REQUESTS_AT_ONCE
-from duecast.mover.store.copy import DiskCopy
-from duecast.mover.store.interface import Damaged
+from duecast.mover.state_machine.space import Footprint
+from duecast.mover.state_machine.turns import Turns
+from duecast.mover.storage.buckets.client import Bucket
+from duecast.mover.storage.buckets.tree import REQUESTS_AT_ONCE
+from duecast.mover.storage.copy import DiskCopy
+from duecast.mover.storage.interface import Damaged
 from tests.cluster.fixtures import Labs, backbone, eventually
 from tests.mover.rig import Rig, until
-from tests.mover.store.media import BucketSite, FolderSite, fill, lacking, land
+from tests.mover.storage.media import BucketSite, FolderSite, fill, lacking, land
 from tests.mover.weed import Weed
 
 pytestmark = pytest.mark.cluster

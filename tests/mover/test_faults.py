@@ -19,13 +19,14 @@ from duecast.config import Cluster
 from duecast.model.causes import DiskFull, SiteFailure, StorageFailed
 from duecast.model.chunks import span
 from duecast.model.dataset import Dataset
-from duecast.mover import inbox, protocol
-from duecast.mover.core.inlet import Inlet
+from duecast.mover import protocol
 from duecast.mover.daemon import run_mover
-from duecast.mover.dialer import Dialer
 from duecast.mover.protocol import Ask, Have, Pace, Piece, Ping, Refusal, Watch
-from duecast.mover.store.copy import DiskCopy
-from duecast.mover.store.parts import Parts
+from duecast.mover.state_machine.inlet import Inlet
+from duecast.mover.storage.copy import DiskCopy
+from duecast.mover.storage.parts import Parts
+from duecast.mover.transfer import inbox
+from duecast.mover.transfer.dialer import Dialer
 from duecast.net import tls
 from tests.mover.rig import CHUNK_BYTES, Rig, until
 from tests.mover.trees import describe, flip_bit

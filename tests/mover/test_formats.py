@@ -15,9 +15,9 @@ from duecast.model.errors import Invalid
 from duecast.mover import protocol
 from duecast.mover.listing import Entry, Kind, read_listing
 from duecast.mover.manifest import Manifest, decode_manifest
-from duecast.mover.store.files import delete_tree
-from duecast.mover.store.landing import build_tree
-from duecast.mover.store.parts import Parts
+from duecast.mover.storage.files import delete_tree
+from duecast.mover.storage.landing import build_tree
+from duecast.mover.storage.parts import Parts
 
 TOP = Entry(Kind.FOLDER, 0, 0o755, 0, 0, b"")
 GOOD = Manifest(1, "name", 1000, 2, (1500,), 0, 52, bytes(64))

@@ -9,8 +9,8 @@ from hypothesis import strategies as st
 
 from duecast.model.errors import Invalid
 from duecast.mover import protocol
-from duecast.mover.link import LinkSocket
 from duecast.mover.protocol import MAX_FRAME_BYTES, Piece
+from duecast.mover.transfer.link import LinkSocket
 from duecast.net import tls
 from duecast.net.sockets import connect
 from tests.mover.rig import Rig

@@ -8,8 +8,8 @@ import pytest
 
 from duecast.lab.files import write_tiny_files
 from duecast.model.resources import Speeds
-from duecast.mover import calibration
-from duecast.mover.core.speedometer import Work
+from duecast.mover.state_machine.speedometer import Work
+from duecast.mover.storage import calibration
 from tests.mover.rig import Rig, until
 
 

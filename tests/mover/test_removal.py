@@ -2,7 +2,7 @@ import threading
 
 import pytest
 
-from duecast.mover.store.copy import DiskCopy
+from duecast.mover.storage.copy import DiskCopy
 from tests.mover.rig import CHUNK_BYTES, Rig, until
 
 

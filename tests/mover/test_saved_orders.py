@@ -4,7 +4,7 @@ from pathlib import Path
 import pytest
 
 from duecast.model.orders import Orders
-from duecast.mover import saved_orders
+from duecast.mover.control import saved_orders
 
 
 @pytest.mark.parametrize(("boot", "clock_s"), [("first", 5000), ("second", 5300)])

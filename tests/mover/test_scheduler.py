@@ -8,8 +8,8 @@ from functools import partial
 
 import pytest
 
-from duecast.mover.core.turns import Turns
 from duecast.mover.scheduler import Lock, Scheduler, give_way, spare_time, timed_s
+from duecast.mover.state_machine.turns import Turns
 from tests.mover.rig import until
 
 

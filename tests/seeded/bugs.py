@@ -13,12 +13,12 @@ from duecast.controller.state_machine.unacknowledged import Unacknowledged
 from duecast.model.causes import Cause, Loss, SiteDown
 from duecast.model.events import Event
 from duecast.model.orders import Inventory, Orders
-from duecast.mover.core.instructions import LastCall
-from duecast.mover.core.state import MoverCore
-from duecast.mover.core.stock import Stock
-from duecast.mover.core.suspects import Suspects
-from duecast.mover.core.troubles import Troubles
-from duecast.mover.core.unsynced import UnsyncedChunks
+from duecast.mover.state_machine.instructions import LastCall
+from duecast.mover.state_machine.state import MoverCore
+from duecast.mover.state_machine.stock import Stock
+from duecast.mover.state_machine.suspects import Suspects
+from duecast.mover.state_machine.troubles import Troubles
+from duecast.mover.state_machine.unsynced import UnsyncedChunks
 from duecast.planner.timetable.table import Timetable
 from tests.seeded.controller import Ledger
 

@@ -12,9 +12,9 @@ from duecast.model.chunks import Chunks
 from duecast.model.errors import NotFound
 from duecast.model.events import Event
 from duecast.model.orders import Inventory, Orders, rate_at
-from duecast.mover.core.stock import Stored
-from duecast.mover.core.troubles import MOST_KEPT
 from duecast.mover.protocol import MANIFEST, Ask, ToSender
+from duecast.mover.state_machine.stock import Stored
+from duecast.mover.state_machine.troubles import MOST_KEPT
 from tests.controller.state_machine.replicated import believed_holdings
 from tests.seeded.outages import Outage, Outages
 from tests.seeded.parts import File

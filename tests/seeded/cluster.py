@@ -1,6 +1,6 @@
 """The machines of a trial, and whatever is running on them now."""
 
-from duecast.mover.core.pacer import Pacer
+from duecast.mover.state_machine.pacer import Pacer
 from tests.seeded.checker import Checker
 from tests.seeded.controller import Controller, Ledger
 from tests.seeded.mover import ROOMY_BYTES, Disk, Mover

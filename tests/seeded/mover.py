@@ -11,12 +11,12 @@ from msgspec.structs import replace
 from duecast.model.chunks import Chunks
 from duecast.model.dataset import Dataset
 from duecast.model.orders import INVITATION, Inventory, Orders
-from duecast.mover.control import REPORT_GAP_S
-from duecast.mover.core.instructions import Free, HangUp, Land, LastCall, Reoffer, Send
-from duecast.mover.core.picker import ANY
-from duecast.mover.core.state import MoverCore, ReportStream
-from duecast.mover.core.stock import Claim, Stored
+from duecast.mover.control.sessions import REPORT_GAP_S
 from duecast.mover.protocol import MANIFEST, Have, Pong, Refusal
+from duecast.mover.state_machine.instructions import Free, HangUp, Land, LastCall, Reoffer, Send
+from duecast.mover.state_machine.picker import ANY
+from duecast.mover.state_machine.state import MoverCore, ReportStream
+from duecast.mover.state_machine.stock import Claim, Stored
 from tests.seeded.checker import Checker
 from tests.seeded.parts import File, Parts
 from tests.seeded.sender import Filler, Piece, Sender, Wire

@@ -1,11 +1,11 @@
-"""Imitates the files that hold a dataset's chunks (duecast.mover.store.parts), around the real decisions about them."""
+"""Imitates the files that hold a dataset's chunks (storage.parts), around the real decisions about them."""
 
 from dataclasses import dataclass
 
 from duecast.model.chunks import Chunks
 from duecast.model.dataset import Dataset
-from duecast.mover.core.suspects import Suspects
-from duecast.mover.core.unsynced import UnsyncedChunks
+from duecast.mover.state_machine.suspects import Suspects
+from duecast.mover.state_machine.unsynced import UnsyncedChunks
 
 
 @dataclass

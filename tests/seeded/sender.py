@@ -1,12 +1,12 @@
-"""Imitates the sending end of a link (duecast.mover.sender), with the real pacer, over a wire that may be slow."""
+"""Imitates the sending end of a link (transfer.sender), with the real pacer, over a wire that may be slow."""
 
 from dataclasses import dataclass, field
 from typing import TYPE_CHECKING, NamedTuple
 
 from duecast.model.chunks import MAX_CHUNKS, Chunks, runs
-from duecast.mover.core.pacer import Pacer
-from duecast.mover.core.stock import Stored
 from duecast.mover.protocol import MANIFEST, Ask, Cancel, Have, Pace, Ping, Pong, Probe, Refusal, ToSender, Watch
+from duecast.mover.state_machine.pacer import Pacer
+from duecast.mover.state_machine.stock import Stored
 from tests.seeded.world import End
 
 if TYPE_CHECKING:

@@ -5,21 +5,19 @@ import logging
 import time
 from functools import partial
 
-from aiohttp import web
-
 from duecast.config import Cluster
 from duecast.model.errors import Invalid
 from duecast.model.orders import Orders
-from duecast.mover import saved_orders
-from duecast.mover.calibration import calibrate
-from duecast.mover.control import Control
-from duecast.mover.core.instructions import Free, HangUp, Instruction, Land, LastCall, Reoffer, Scheduled, Send
-from duecast.mover.dialer import Dialer
-from duecast.mover.inbox import Inbox
-from duecast.mover.keeper import Keeper, on
-from duecast.mover.receiver import Receiver
-from duecast.mover.scrubber import scrub
+from duecast.mover.control import saved_orders
+from duecast.mover.control.sessions import Control
 from duecast.mover.server import Server
+from duecast.mover.state_machine.instructions import Free, HangUp, Instruction, Land, LastCall, Reoffer, Scheduled, Send
+from duecast.mover.storage.calibration import calibrate
+from duecast.mover.storage.keeper import Keeper, on
+from duecast.mover.storage.scrubber import scrub
+from duecast.mover.transfer.dialer import Dialer
+from duecast.mover.transfer.inbox import Inbox
+from duecast.mover.transfer.receiver import Receiver
 
 log = logging.getLogger(__name__)
 
@@ -37,7 +35,7 @@ class Mover:
         self._cluster, self._keeper, self._core = cluster, keeper, keeper.core
         self._core.space.limit_bytes = cluster.space_bytes(self._core.site)
         self._inbox = Inbox(keeper)
-        self._control = Control(self._core, self._inbox, dialer, self._obey, len(cluster.sites))
+        self._control = Control(self._core, dialer, self._obey, len(cluster.sites))
         self._server = Server(cluster, dialer.mover, keeper, self._control, self._status)
         self._receivers = {
             name: Receiver(name, self._core, self._inbox, dialer, self._act, self._server.charge)
@@ -51,7 +49,7 @@ class Mover:
         """Says nothing to anyone until it knows what it really has."""
         keeper = self._keeper
         await self._recover()
-        keeper.spawn(self._server.run(self._routes()))
+        keeper.spawn(self._server.run())
         for job in self._inbox.run, self._tick, self._count_space, *(each.run for each in self._receivers.values()):
             keeper.spawn(job())
         if self._cluster.sites[self._core.site].s3:
@@ -69,7 +67,6 @@ class Mover:
         await self._restore_orders()
 
     def _start_site_jobs(self) -> None:
-        """What one mover does for the whole site, however many it has."""
         keeper = self._keeper
         for job in self._sweep, self._recheck, self._save_orders:
             keeper.spawn(job())
@@ -78,9 +75,6 @@ class Mover:
             keeper.spawn(self._control.call_directly(controller))
             keeper.spawn(self._control.call_through_neighbours(controller))
         log.info("%s is up, with %d dataset(s)", self._core.site, len(keeper.copies))
-
-    def _routes(self) -> list[web.RouteDef]:
-        return []
 
     def _act(self) -> None:
         for instruction in self._core.drain(time.monotonic()):

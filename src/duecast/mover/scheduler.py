@@ -1,4 +1,4 @@
-"""Runs a site's local jobs in the order that `core.turns` decides.
+"""Runs a site's local jobs in the order that `state_machine.turns` decides.
 
 Each job is plain blocking code on a thread of its own, which calls `give_way` between small steps. That returns at once
 while it is the job's turn, and otherwise waits for the next. The event loop gives out the turns.
@@ -13,7 +13,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from typing import TypeVar
 
-from duecast.mover.core.turns import MAX_STARTED, SLICE_S, Job, Turns
+from duecast.mover.state_machine.turns import MAX_STARTED, SLICE_S, Job, Turns
 
 _T = TypeVar("_T")
 

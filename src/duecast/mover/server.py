@@ -15,15 +15,15 @@ from duecast.config import MAX_MOVERS, Cluster, split_address
 from duecast.model.api import Publication
 from duecast.model.errors import Conflict, Invalid, NotFound, Unavailable
 from duecast.model.protocol import Complaint, Verification
-from duecast.mover import link
-from duecast.mover.control import Control
-from duecast.mover.core.pacer import Pacer
-from duecast.mover.dialer import cut, leave_nothing_behind
-from duecast.mover.keeper import Keeper
+from duecast.mover.control.sessions import Control
+from duecast.mover.control.tunnel import splice
 from duecast.mover.protocol import MAX_FRAME_BYTES
-from duecast.mover.sender import Sender, caller_of
-from duecast.mover.tunnel import splice
-from duecast.mover.wire import Wire
+from duecast.mover.state_machine.pacer import Pacer
+from duecast.mover.storage.keeper import Keeper
+from duecast.mover.transfer import link
+from duecast.mover.transfer.dialer import cut, leave_nothing_behind
+from duecast.mover.transfer.sender import Sender, caller_of
+from duecast.mover.transfer.wire import Wire
 from duecast.net import http, tls
 from duecast.net.sockets import serve
 
@@ -78,10 +78,8 @@ class Server:
         self._tunnels: Counter[str] = Counter()
         keeper.listeners.append(self._notice)
 
-    async def run(self, routes: list[web.RouteDef]) -> None:
-        """These routes go before its own."""
+    async def run(self) -> None:
         app = web.Application(middlewares=[http.guard(), _errors], client_max_size=1 << 16)
-        app.add_routes(routes)
         app.router.add_get(link.PATH, self._link)
         app.router.add_get("/v1/tunnel/{controller}", self._tunnel)
         app.router.add_post("/v1/publish", self._publish)

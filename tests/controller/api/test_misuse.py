@@ -22,7 +22,7 @@ from duecast.model.api import CapacityChange, Submission
 from duecast.model.chunks import MAX_CHUNKS
 from duecast.model.errors import Invalid, NotFound
 from duecast.model.orders import Holding, Inventory
-from duecast.mover.dialer import cut
+from duecast.mover.transfer.dialer import cut
 from duecast.net import tls
 from tests.cluster.fixtures import RATE_BPS, publish_noise
 from tests.controller.api.test_access import as_site, inventory

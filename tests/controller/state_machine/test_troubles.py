@@ -4,8 +4,8 @@ import pytest
 
 from duecast.controller.state_machine import Core
 from duecast.model.orders import Inventory
-from duecast.mover.core.state import MoverCore
-from duecast.mover.core.troubles import MOST_KEPT
+from duecast.mover.state_machine.state import MoverCore
+from duecast.mover.state_machine.troubles import MOST_KEPT
 from tests.controller.state_machine.stage import RATE_BPS, Stage
 
 

@@ -1,0 +1,1 @@
+"""A mover's dealings with the controllers: its sessions, their detours, and the orders that it keeps."""

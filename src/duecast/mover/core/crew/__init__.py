@@ -1,1 +1,0 @@
-"""The decisions of a site's several movers, its crew. `mover.crew` is their shell."""

@@ -1,0 +1,216 @@
+"""One link into the site: what the neighbour offers, how much is asked of it, and how well the link is doing."""
+
+import math
+from collections import deque
+
+from duecast.model.chunks import Chunks
+from duecast.model.orders import Fetch, Pull
+from duecast.model.settings import Settings
+from duecast.mover.protocol import MANIFEST, MAX_ASKS, Ping, Pong, Probe
+from duecast.mover.state_machine.meter import Meter, burst_bps
+from duecast.mover.state_machine.picker import Picker, chunks_of
+from duecast.mover.state_machine.stock import Claim, Stock
+from duecast.mover.state_machine.timing import Timing
+
+LOSS = 0.85
+"""A link is reported when it carries less than this share of its declared rate."""
+SLOW = 0.92
+"""Below this share it is worth one round trip of idleness to find out why."""
+CRAWLING = 0.25
+"""When its path grows longer, a connection under BBR stays below this share for ten seconds. A new one does not."""
+RECOVERED = 0.9
+"""A probe that arrives at this share of its rate is taken to have had all of it."""
+MAX_FILLERS = 1 << 14
+
+
+class Inlet:
+    def __init__(self, neighbour: str, settings: Settings, timing: Timing, now_s: float) -> None:
+        self.neighbour, self._settings, self._timing = neighbour, settings, timing
+        self.pull = Pull(neighbour, ((0.0, 0),), 0, ())
+        self.picker = Picker((), 0)
+        self.rate_bps = 0
+        self._has_spares = False  # the neighbour has several movers
+        self.gap_s = 0.0
+        """The longest that the neighbour has lately been silent."""
+        self.heard_s = self.fed_s = self.needed_since_s = now_s
+        self.claims: dict[int, Claim] = {}
+        self.slot_bytes = 0
+        """Payload received in this slot."""
+        self._debt_bytes, self._debt_s = 0.0, now_s
+        self._drained_s = self._renewed_s = -math.inf
+        self.reset(connected=False)
+
+    def reset(self, *, connected: bool) -> None:
+        """Forgets all that belongs to one connection."""
+        self.connected = connected
+        self.watched: set[str] = set()
+        self.offered: dict[str, Chunks] = {}
+        self.shunned: dict[str, tuple[Chunks, float]] = {}
+        """Chunks that this neighbour failed to deliver, and until when others get the first try."""
+        self.told_bps: int | None = None
+        self.pinged_s = -math.inf
+        self.cancelled = False
+        """An ask was taken back since the last ping. Its pieces may be on their way until the next is answered."""
+        self._flushing_s: float | None = None
+        """When that ping went."""
+        self._quiet_pings_s: deque[float] = deque(maxlen=4)
+        self.round_trip_s = 0.0
+        self.lag_s = 0.0
+        """The neighbour's."""
+        self.draining = False
+        """Nothing more is asked for until the link is empty, and its round trip can be timed afresh."""
+        self.meter = Meter(self._timing.measure_s)
+        self.probed_slot: int | None = None
+        self._probe = Probe(0)
+        self._fillers: list[tuple[float, int]] = []
+        self._probe_trusted = True
+        self._probed_bps: int | None = None
+        self._debt_bytes = 0.0
+
+    @property
+    def bytes_per_s(self) -> float:
+        return self.rate_bps * self._settings.payload_share / 8
+
+    @property
+    def patience_s(self) -> float:
+        """How long it may be silent before another connection is made. A slow link must not be hung up on for ever."""
+        silence_s = self._settings.silence_s
+        return min(silence_s / 2, max(self._timing.lease_s, 1.5 * self.gap_s)) if self._has_spares else silence_s
+
+    def ping_s(self) -> float:
+        """Where either end has several movers, the others take over from one that is silent for a lease."""
+        usual_s = self._settings.silence_s / 5
+        return min(usual_s, self._timing.lease_s / 2) if self._has_spares else usual_s
+
+    @property
+    def probing(self) -> bool:
+        return self.pull.probe_bps > self.rate_bps
+
+    @property
+    def needed(self) -> bool:
+        return bool(self.pull.fetches or self.claims) or self.probing
+
+    @property
+    def asked_bytes(self) -> int:
+        return sum(claim.left_bytes for claim in self.claims.values())
+
+    def first_available(self, fetch: Fetch, stock: Stock | None) -> int | None:
+        offered = self.offered.get(fetch.dataset)
+        if stock is None or offered is None:
+            return None
+        shunned = self.shunned.get(fetch.dataset, (0, 0.0))[0]
+        if stock.stored is None:
+            return None if stock.coming or shunned else MANIFEST
+        return stock.first_to_ask(offered & chunks_of(fetch) & ~shunned)
+
+    def has_room(self, extra_s: float, now_s: float) -> bool:
+        """Asks keep just ahead of what has arrived, and of what the declared rate could have carried."""
+        if not self.connected or self.draining or self.silent_s(now_s) > self._timing.stall_s:
+            return False
+        if len(self.claims) >= MAX_ASKS or any(claim.overdue for claim in self.claims.values()):
+            return False
+        self._debt_bytes = max(0.0, self._debt_bytes - (now_s - self._debt_s) * self.bytes_per_s)
+        self._debt_s = now_s
+        window_bytes = self.bytes_per_s * (self.round_trip_s + self._timing.queue_s + extra_s)
+        return self.asked_bytes < window_bytes and self._debt_bytes < 2 * window_bytes
+
+    def add(self, claim: Claim) -> None:
+        if not self.claims:
+            self.fed_s = claim.asked_s
+        self.claims[claim.serial] = claim
+        self._debt_bytes += claim.left_bytes
+
+    def remove(self, claim: Claim) -> None:
+        del self.claims[claim.serial]
+        self._debt_bytes -= claim.left_bytes
+
+    def ping(self, now_s: float) -> Ping:
+        self.pinged_s = now_s
+        if self.cancelled:
+            self.cancelled, self._flushing_s = False, now_s
+        if not self.claims:
+            self._quiet_pings_s.append(now_s)
+            self.draining = False
+        return Ping(now_s)
+
+    def pong(self, pong: Pong, now_s: float) -> None:
+        """A ping that queued behind this link's own data must not widen the window, which would lengthen the queue."""
+        round_trip_s = max(0.0, min(now_s - pong.ping_s, self._timing.stall_s))
+        self._has_spares = bool(pong.movers)
+        self.lag_s = min(pong.lag_s, self._timing.most_lag_s)
+        if self._flushing_s is not None and pong.ping_s >= self._flushing_s:
+            self._flushing_s = None
+        if pong.ping_s in self._quiet_pings_s:
+            self.round_trip_s = round_trip_s
+            self.meter.rebase(pong.sent_s, now_s)
+        self.round_trip_s = min(self.round_trip_s, round_trip_s)
+        if self.probing and not self.rate_bps:
+            # A link that was dead has no budget for a probe. Now that it answers, it gets the least that pays for one.
+            self._probed_bps = math.ceil(self.pull.probe_bps / self._timing.probe_gain)
+
+    def probe(self, slot: int) -> Probe | None:
+        """Once a slot, and again whenever the rate has risen."""
+        if not self.probing or not self.rate_bps or self.probed_slot == slot:
+            return None
+        self.probed_slot = slot
+        self._probe = Probe(min(self.pull.probe_bps, math.ceil(self.rate_bps * self._timing.probe_gain)))
+        return self._probe
+
+    def look_into_slowness(self, now_s: float) -> bool:
+        """Drains a link that seems slow, or returns True if it needs a new connection. Each once a slot at most."""
+        hint_bps, pace_bps = self.meter.hint_bps(now_s) or math.inf, 8 * self.bytes_per_s
+        if hint_bps < CRAWLING * pace_bps and now_s - self._renewed_s > self._settings.slot_s:
+            self._renewed_s = self._drained_s = now_s
+            return True
+        if hint_bps < SLOW * pace_bps and now_s - self._drained_s > self._settings.slot_s:
+            self.draining, self._drained_s = True, now_s
+        return False
+
+    def filler(self, size_bytes: int, last: bool, now_s: float) -> None:
+        if len(self._fillers) < MAX_FILLERS:
+            self._fillers.append((now_s, size_bytes))
+        if not last:
+            return
+        payload_bps = burst_bps(self._fillers) if self._probe_trusted else None
+        self._fillers, self._probe_trusted = [], True
+        if payload_bps is not None:
+            rate_bps = round(payload_bps / self._settings.payload_share)
+            # A probe is too short to prove a further loss.
+            whole = rate_bps >= RECOVERED * self._probe.rate_bps
+            self._probed_bps = max(self._probe.rate_bps if whole else rate_bps, self.rate_bps)
+
+    def distrust(self, now_s: float) -> None:
+        self.meter.distrust(now_s)
+        self._probe_trusted = not self._fillers
+
+    def wants_ping(self, now_s: float) -> bool:
+        if self.needed and now_s - self.pinged_s >= self.ping_s():
+            return True
+        return self.cancelled and self._should_be_empty
+
+    def is_clogged(self, now_s: float) -> bool:
+        """Pieces that an outage has trapped in the sender's kernel would cross later, closed link or not."""
+        if self._flushing_s is None or not self._should_be_empty:
+            return False
+        return now_s - max(self.heard_s, self._flushing_s) > self._timing.stall_s / 2
+
+    @property
+    def _should_be_empty(self) -> bool:
+        return not (self.needed and self.rate_bps)
+
+    def silent_s(self, now_s: float) -> float:
+        """Nothing is expected of a link that has no work."""
+        return now_s - max(self.heard_s, self.needed_since_s) if self.needed else 0.0
+
+    def take_measurement(self, now_s: float) -> int | None:
+        probed_bps, self._probed_bps = self._probed_bps, None
+        if self.silent_s(now_s) > self._settings.silence_s * (2 if self._has_spares else 1):  # two changes of lead
+            return 0
+        if probed_bps is not None and self.probing:
+            return probed_bps
+        return self.loss_bps(now_s)
+
+    def loss_bps(self, now_s: float) -> int | None:
+        """What the link carries, if that is surely less than its rate."""
+        payload_bps = self.meter.payload_bps(LOSS * 8 * self.bytes_per_s, now_s)
+        return None if payload_bps is None else round(payload_bps / self._settings.payload_share)

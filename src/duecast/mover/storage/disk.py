@@ -1,0 +1,405 @@
+"""A store in a local folder.
+
+datasets/<id>/        see `held`
+replicas/<folder>/    landed trees, and nothing else
+displaced/            what users had changed in a replica that was repaired or removed; see `replicas`. Never deleted
+removed/              folders of datasets that are gone, each with its replica, until that has been deleted
+scrap/                whatever is half made or half deleted; emptied at every start
+removals/             replicas that are still to be deleted from a bucket
+orders                the last orders
+costs                 how long each kind of local work takes here; delete it to have them probed again
+format-1              an empty file, whose name gives the version of all this
+"""
+
+import fcntl
+import itertools
+import os
+import threading
+import uuid
+from collections import defaultdict, deque
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import AbstractContextManager, contextmanager, suppress
+from functools import partial
+from pathlib import Path
+from typing import TYPE_CHECKING
+
+from blake3 import blake3
+
+from duecast.config import Cluster, is_bucket_url
+from duecast.model.api import Symlinks
+from duecast.model.errors import Conflict, Invalid
+from duecast.mover.manifest import HASH_BYTES, Manifest, decode_manifest
+from duecast.mover.scheduler import Lock
+from duecast.mover.state_machine.space import Vacancy
+from duecast.mover.storage.copy import DiskCopy
+from duecast.mover.storage.files import (
+    GONE,
+    delete_tree,
+    look_up,
+    move_folder,
+    opened,
+    patiently,
+    replace_file,
+    sync_path,
+    vacancy_of,
+    write_all,
+)
+from duecast.mover.storage.held import HeldChunks, Premises
+from duecast.mover.storage.index import Names
+from duecast.mover.storage.interface import Copy
+from duecast.mover.storage.replicas import Displacer, prune, would_change
+from duecast.mover.storage.survey import Bounds, Hasher, survey
+from duecast.mover.storage.tree import FolderTree, Tree, names_of
+
+if TYPE_CHECKING:
+    from duecast.mover.storage.buckets.shelf import Buckets
+
+
+FORMAT = "format-1"
+MAX_NOTICES = 64
+_FOLDERS = "datasets", "replicas", "removed", "scrap"
+_REMOVED = "removed@"
+"""A replica that is renamed to this, and its own name, in its dataset's folder has been removed, whatever follows."""
+
+
+@contextmanager
+def locked(folder: Path) -> Iterator[Path]:
+    """Makes the store if need be. Only one mover at a time can have it open."""
+    try:
+        # Recovery discards what it cannot read, so it must never see what a later version wrote.
+        if others := {path.name for path in folder.glob("format-*")} - {FORMAT}:
+            raise Invalid("store", f"{folder} has {max(others)}, and this mover reads {FORMAT}")
+        for name in _FOLDERS:
+            (folder / name).mkdir(parents=True, exist_ok=True)
+        (folder / FORMAT).touch()
+        sync_path(folder)
+        sync_path(folder.parent)
+    except OSError as error:
+        raise Invalid("store", f"cannot use {folder}: {error.strerror}") from None
+    with opened(folder / "lock", os.O_RDWR | os.O_CREAT) as lock:
+        try:
+            fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            raise Conflict(f"another mover is using {folder}") from None
+        yield folder.resolve()
+
+
+@contextmanager
+def open_store(folder: Path, roots: Sequence[Path], buckets: "Buckets | None" = None) -> Iterator["DiskStore"]:
+    with locked(folder) as real:
+        try:
+            yield DiskStore(real, roots, buckets)
+        finally:
+            if buckets:
+                buckets.close()
+
+
+def buckets_of(cluster: Cluster, site: str) -> "Buckets | None":
+    if not cluster.sites[site].s3:
+        return None
+    from duecast.mover.storage.buckets.shelf import Buckets  # only here, so that other movers never load obstore
+
+    return Buckets(cluster, site)
+
+
+def roots_of(cluster: Cluster, site: str) -> list[Path]:
+    return [cluster.resolve(root) for root in cluster.sites[site].roots if not is_bucket_url(root)]
+
+
+def open_site(cluster: Cluster, site: str) -> AbstractContextManager["DiskStore"]:
+    return open_store(cluster.resolve(cluster.sites[site].store), roots_of(cluster, site), buckets_of(cluster, site))
+
+
+class DiskStore:
+    def __init__(self, folder: Path, roots: Sequence[Path], buckets: "Buckets | None") -> None:
+        self._folder, self._roots, self._buckets = folder, roots, buckets
+        self._real = folder.resolve()
+        self._notices: deque[str] = deque(maxlen=MAX_NOTICES)
+        self._premises = Premises(
+            folder,
+            self.scratch,
+            buckets,
+            vacancy_of(self._real).block_bytes,
+            roots,
+            self._claim_name,
+            self._notices.append,
+        )
+        self._copies: dict[str, DiskCopy] = {}
+        self._unread: set[str] = set()
+        """Datasets whose folders could not be read. They are left alone, and tried again."""
+        self._half_removed: dict[str, DiskCopy] = {}
+        self._namesakes: defaultdict[str, dict[HeldChunks, str | None]] = defaultdict(dict)
+        """For each usual name of a replica, the copies that have it, and the name that each has claimed."""
+        self._lodgers: set[DiskCopy] = set()
+        """The copies that have had an original inside some replica."""
+        self._scrap: list[Path] = []
+        self._lock = Lock()
+        self._closed = threading.Event()
+        self.hasher = Hasher(self._closed)
+
+    def recover(self) -> tuple[list[Copy], list[str]]:
+        self._scrap = patiently(lambda: list((self._folder / "scrap").iterdir()))
+        self._unread = patiently(lambda: {folder.name for folder in (self._folder / "datasets").iterdir()})
+        return self.recover_more()
+
+    def recover_more(self) -> tuple[list[Copy], list[str]]:
+        copies: list[Copy] = []
+        for dataset in sorted(self._unread):
+            with self._lock:
+                try:
+                    if dataset in self._unread and (copy := patiently(partial(self._load_copy, dataset))):
+                        copies.append(copy)
+                except OSError as error:
+                    self._notices.append(f"cannot read dataset {dataset[:12]}, and will try again: {error}")
+        return copies, [self._notices.popleft() for _ in range(len(self._notices))]
+
+    def _load_copy(self, dataset: str, manifest: Manifest | None = None) -> DiskCopy | None:
+        """Returns None if the folder is of no use, and has been discarded. Only proof of that will do."""
+        folder, copy = self._folder / "datasets" / dataset, None
+        try:
+            if not any(path.name.startswith(_REMOVED) for path in folder.iterdir()):
+                copy = self._copy(manifest or decode_manifest((folder / "manifest").read_bytes(), dataset))
+                copy.load()
+        except (Invalid, OSError) as error:
+            if isinstance(error, OSError) and error.errno not in GONE:
+                raise
+            self._notices.append(f"lost what it knew of dataset {dataset[:12]}: {error}")
+            copy = None
+        if copy:
+            self._enter(copy)
+        elif look_up(folder):
+            self._discard(folder)
+        self._unread.discard(dataset)
+        return copy
+
+    def _enter(self, copy: DiskCopy) -> None:
+        self._copies[copy.dataset.id] = copy
+        self._namesakes[copy.dataset.folder].setdefault(copy, None)
+        if any(Path(tree.location).is_relative_to(self._real / "replicas") for tree in copy.home.originals):
+            self._lodgers.add(copy)
+
+    def create(self, manifest: Manifest) -> DiskCopy:
+        copy = self._copy(manifest)
+        dataset = copy.dataset.id
+        with self._lock:
+            if dataset in self._half_removed:
+                self._finish_removal(dataset)
+            if dataset not in self._copies and look_up(copy.folder):  # it could not be read, or could not be synced
+                self._unread.add(dataset)
+                with suppress(NotADirectoryError):
+                    replace_file(copy.folder / "manifest", manifest.encode())
+                sync_path(copy.folder.parent)
+                self._load_copy(dataset, manifest)
+            if dataset not in self._copies:
+                self._make_folder(copy)
+                self._enter(copy)
+            return self._copies[dataset]
+
+    def _make_folder(self, copy: DiskCopy) -> None:
+        with self.scratch() as draft:
+            draft.mkdir()
+            for name, data in (
+                ("manifest", copy.manifest.encode()),
+                ("held", bytes(2 * -(-copy.dataset.chunks // 8) + 1)),
+            ):
+                with opened(draft / name, os.O_WRONLY | os.O_CREAT) as file:
+                    write_all(file, data, 0)
+                    os.fsync(file)
+            sync_path(draft)
+            draft.rename(copy.folder)
+        sync_path(copy.folder.parent)
+
+    def publish(self, path: str, name: str | None, chunk_bytes: int, symlinks: Symlinks = "keep") -> Copy:
+        with self.scratch() as listing:
+            tree, fingerprint = self._survey(path, name, chunk_bytes, listing, symlinks)
+            copy = self.create(tree.manifest)
+            copy.adopt(tree, fingerprint)
+        with self._lock:
+            if self._copies.get(copy.dataset.id) is copy:
+                self._enter(copy)
+        return copy
+
+    def remove(self, copy: Copy) -> None:
+        dataset = copy.stored.dataset
+        with self._lock:
+            own = self._half_removed[dataset.id] = self._copies.pop(dataset.id)
+            self._lodgers.discard(own)
+            self._finish_removal(dataset.id)
+
+    def _finish_removal(self, dataset: str) -> None:
+        """The replica goes first: a crash in between must not leave one that nobody knows of."""
+        own = self._half_removed[dataset]
+        own.retire()
+        if self._buckets:
+            self._buckets.release(own.folder)
+        if own.has_replica and not own.in_bucket and look_up(own.folder):  # or an earlier attempt got past this
+            name = Path(own.location).name
+            replica, namesakes = self._folder / "replicas" / name, self._namesakes[own.dataset.folder]
+            if any(other is not own and other.home.has_written_to(name) for other in namesakes):
+                pass  # an earlier version let two datasets share a folder
+            elif spared := self._originals_in(name, own):  # they must stay where they are throughout
+                prune(replica, own.folder / "listing", own.manifest, self._displacer(name), spared)
+            elif look_up(replica) and not look_up(own.folder / (_REMOVED + name)):
+                move_folder(replica, own.folder / (_REMOVED + name))
+                sync_path(replica.parent)
+        if look_up(own.folder):
+            self._discard(own.folder)
+        sync_path(own.folder.parent)
+        del self._half_removed[dataset], self._namesakes[own.dataset.folder][own]
+        if not self._namesakes[own.dataset.folder]:
+            del self._namesakes[own.dataset.folder]
+
+    def _claim_name(self, copy: HeldChunks) -> str:
+        """NAME@ID with 12 digits of the id, unless that is taken. Then with all of them, and at worst a number too."""
+        dataset = copy.dataset
+        in_full = f"{dataset.name}@{dataset.id}"
+        present = [Path(copy.location).name] * copy.has_replica
+        for name in itertools.chain(present, [dataset.folder, in_full], (f"{in_full}.{n}" for n in itertools.count(2))):
+            with self._lock:
+                copy.check_in_use()
+                originals = self._originals_in(name, None)
+            if would_change(copy.folder / "listing", copy.manifest, originals):
+                continue
+            with self._lock:
+                namesakes = self._namesakes[dataset.folder]
+                others = [(other, claim) for other, claim in namesakes.items() if other is not copy]
+                is_taken = any(claim == name or other.home.has_written_to(name) for other, claim in others)
+                may_be_taken = name == dataset.folder and any(each[:12] == dataset.id[:12] for each in self._unread)
+                if not is_taken and (name in present or not may_be_taken):
+                    namesakes[copy] = name
+                    break
+        if name not in (dataset.folder, *present):
+            self._notices.append(f"{dataset.folder} lands as {name}, since another dataset has files under that name")
+        return name
+
+    def _originals_in(self, name: str, except_of: DiskCopy | None) -> list[Names]:
+        """What has been published inside a replica, as paths below its top."""
+        top = names_of(self._real / "replicas" / name)
+        trees = (tree for copy in self._lodgers - {except_of} for tree in copy.home.originals)
+        paths = (tree.path() for tree in trees if isinstance(tree, FolderTree))
+        return [path[len(top) :] for path in paths if path[: len(top)] == top]
+
+    def _displacer(self, name: str) -> Displacer:
+        return Displacer(self._folder, name, self._notices.append)
+
+    def close(self) -> None:
+        """Makes long jobs give up soon."""
+        self._closed.set()
+        if self._buckets:
+            self._buckets.stop()
+        for copy in list(self._copies.values()):
+            copy.retire()
+
+    def sweep(self) -> None:
+        """What cannot be deleted holds up nothing else, and is tried again the next time."""
+        failure = None
+        for job in itertools.takewhile(lambda _: not self._closed.is_set(), self._sweeping_jobs()):
+            try:
+                job()
+            except OSError as error:
+                failure = error
+        if failure:
+            raise failure
+
+    def _sweeping_jobs(self) -> Iterator[Callable[[], None]]:
+        yield self._restore_folders
+        yield from [partial(self._retry_removal, dataset) for dataset in list(self._half_removed)]
+        yield from [partial(self._delete_scrap, path) for path in list(self._scrap)]
+        yield from [partial(self._delete_removed, folder) for folder in (self._folder / "removed").iterdir()]
+        yield from [self._buckets.sweep] if self._buckets else []
+
+    def _restore_folders(self) -> None:
+        """Makes again what has been deleted under a running mover. The chunks that it lost are noticed as damage."""
+        for name in _FOLDERS:
+            (self._folder / name).mkdir(exist_ok=True)
+        for dataset in self._copies.keys() - os.listdir(self._folder / "datasets"):  # noqa: PTH208 (it is far quicker)
+            with self._lock:
+                if (copy := self._copies.get(dataset)) and not look_up(copy.folder):
+                    self._make_folder(copy)
+                    copy.save_again()
+
+    def _retry_removal(self, dataset: str) -> None:
+        with self._lock:
+            if dataset in self._half_removed:
+                self._finish_removal(dataset)
+
+    def _delete_scrap(self, path: Path) -> None:
+        delete_tree(path)
+        self._scrap.remove(path)
+
+    def _delete_removed(self, folder: Path) -> None:
+        """What users had added to the replica goes back to where they put it, unless that place is taken by now."""
+        is_folder = not folder.is_symlink() and folder.is_dir()
+        for replica in [path for path in folder.iterdir() if path.name.startswith(_REMOVED)] if is_folder else ():
+            name = replica.name.removeprefix(_REMOVED)
+            displacer, home = self._displacer(name), self._folder / "replicas" / name
+            with suppress(Invalid, FileNotFoundError):  # with no manifest, nothing is known to be the store's
+                manifest = decode_manifest((folder / "manifest").read_bytes(), folder.name.partition(".")[0])
+                prune(replica, folder / "listing", manifest, displacer)
+            if look_up(replica) and look_up(home):
+                displacer.take(replica)
+            elif look_up(replica):
+                move_folder(replica, home)
+                sync_path(home.parent)
+                self._notices.append(
+                    f"{name} is removed, but its folder stays: Duecast did not write all that is in it"
+                )
+        delete_tree(folder)
+
+    def try_buckets_again(self) -> list[str]:
+        return self._buckets.try_again() if self._buckets else []
+
+    def vacancy(self) -> Vacancy:
+        return vacancy_of(self._real)
+
+    def load_orders(self) -> bytes | None:
+        return self._load("orders")
+
+    def save_orders(self, data: bytes) -> None:
+        self._save("orders", data)
+
+    def load_costs(self) -> bytes | None:
+        return self._load("costs")
+
+    def save_costs(self, data: bytes) -> None:
+        self._save("costs", data)
+
+    @contextmanager
+    def scratch(self) -> Iterator[Path]:
+        """An unused path. Whatever is left there goes with the next sweep."""
+        path = self._folder / "scrap" / uuid.uuid4().hex
+        try:
+            yield path
+        finally:
+            self._scrap.append(path)
+
+    def _load(self, name: str) -> bytes | None:
+        path = self._folder / name
+        saved = path.read_bytes() if path.exists() else b""
+        # With a flipped bit in the term of its orders, a mover could ignore every leader for ever.
+        return saved[HASH_BYTES:] if saved[:HASH_BYTES] == blake3(saved[HASH_BYTES:]).digest() else None
+
+    def _save(self, name: str, data: bytes) -> None:
+        replace_file(self._folder / name, blake3(data).digest() + data)
+
+    def _survey(
+        self, path: str, name: str | None, chunk_bytes: int, listing: Path, symlinks: Symlinks
+    ) -> tuple[Tree, bytes | None]:
+        """Also returns the tree's fingerprint, if it has one."""
+        if not is_bucket_url(path):
+            return survey(path, name, chunk_bytes, listing, self.hasher, Bounds(self._roots, self._real), symlinks)
+        if self._buckets is None:
+            raise Invalid("path", f"{path!r} is outside this site's roots (it has none in a bucket)")
+        for copy in list(self._copies.values()):
+            one, other = sorted((f"{path.rstrip('/')}/", f"{copy.location}/"), key=len)
+            if copy.has_replica and other.startswith(one):  # a repair or a removal would not spare it
+                raise Invalid("path", f"{path!r} overlaps the replica of {copy.dataset.folder}; submit that instead")
+        return self._buckets.survey(path, name, chunk_bytes, listing, self.hasher), None
+
+    def _discard(self, folder: Path) -> None:
+        """Takes a dataset's folder away. The next sweep deletes it."""
+        move_folder(folder, self._folder / "removed" / f"{folder.name[:64]}.{uuid.uuid4().hex}")
+        sync_path(folder.parent)
+
+    def _copy(self, manifest: Manifest) -> DiskCopy:
+        return DiskCopy(self._premises, manifest)

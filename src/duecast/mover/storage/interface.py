@@ -1,0 +1,119 @@
+"""What a mover needs of a store. Every method may block, and is called from a worker thread."""
+
+from collections.abc import Iterator
+from contextlib import AbstractContextManager
+from pathlib import Path
+from typing import Protocol
+
+from duecast.model.api import Symlinks
+from duecast.model.chunks import Chunks
+from duecast.mover.manifest import Manifest
+from duecast.mover.state_machine.space import Footprint, Vacancy
+from duecast.mover.state_machine.stock import Stored
+
+BLOCK_BYTES = 1 << 20
+"""Chunks are read in blocks, since one may be larger than memory."""
+
+
+class Damaged(Exception):
+    """What is stored is gone, or is not what the manifest says."""
+
+
+class Unreadable(Damaged):
+    """What is stored cannot be read just now. It may be intact all the same."""
+
+
+class Overtaken(OSError):
+    """The work has lost its point: the dataset was removed, or the chunk is held already. Nothing is wrong."""
+
+
+class Copy(Protocol):
+    """What a site has of one dataset."""
+
+    @property
+    def manifest(self) -> Manifest: ...
+
+    @property
+    def stored(self) -> Stored:
+        """Never blocks."""
+
+    @property
+    def footprint(self) -> Footprint:
+        """Never blocks."""
+
+    @property
+    def unreadable(self) -> Chunks:
+        """The chunks that it no longer holds only because reading them failed. `verify` may find them good again."""
+
+    @property
+    def has_replica(self) -> bool:
+        """It was landed here, as opposed to published."""
+
+    @property
+    def in_bucket(self) -> bool:
+        """Reading it may then wait for a network."""
+
+    @property
+    def location(self) -> str:
+        """Where its tree is, or will be."""
+
+    def read(self, chunk: int, block_bytes: int = BLOCK_BYTES) -> Iterator[bytes]:
+        """Yields blocks of at least this size. Raises Damaged in place of the last unless the whole chunk is right."""
+
+    def write(self, chunk: int, offset: int, data: bytes | memoryview) -> None:
+        """In order, and the last bytes of a chunk only once all of it has matched its hash. It may keep `data`."""
+
+    def place(self, chunks: Chunks) -> None:
+        """Puts these verified chunks where they outlast this mover. Call `confirm` next, if only with none."""
+
+    def confirm(self, chunks: Chunks) -> None:
+        """Holds these placed chunks from now on, also after a power loss."""
+
+    def discard(self, chunks: Chunks) -> None: ...
+
+    def verify(self, chunks: Chunks) -> None:
+        """Hashes these afresh. Discards what is damaged, and holds again what has been put right."""
+
+    def has_vanished(self) -> bool:
+        """A quick look: it has landed, yet its tree is not there."""
+
+    def land(self, check_s: float) -> bool:
+        """Makes the whole tree appear at once, after hashing it again for up to `check_s`. May discard instead.
+
+        A tree that is there already is hashed in full, unless nothing has touched it. Returns whether it is in place.
+        """
+
+
+class Store(Protocol):
+    def recover(self) -> tuple[list[Copy], list[str]]:
+        """What survived the last run, not yet verified, and a sentence for each thing that did not."""
+
+    def recover_more(self) -> tuple[list[Copy], list[str]]:
+        """What could not be read at the start and now can, and a sentence for each piece of news for the operator."""
+
+    def create(self, manifest: Manifest) -> Copy:
+        """Returns the copy that it has already, if any."""
+
+    def publish(self, path: str, name: str | None, chunk_bytes: int, symlinks: Symlinks = "keep") -> Copy:
+        """Hashes a tree where it lies. Raises Invalid or Conflict."""
+
+    def remove(self, copy: Copy) -> None:
+        """Quick and atomic. The space comes back with `sweep`, which also finishes a removal that failed."""
+
+    def sweep(self) -> None: ...
+
+    def try_buckets_again(self) -> list[str]:
+        """Returns a sentence for each that still fails. What its copies hold may have changed."""
+
+    def vacancy(self) -> Vacancy: ...
+
+    def scratch(self) -> AbstractContextManager[Path]:
+        """An unused path on the store's file system."""
+
+    def load_costs(self) -> bytes | None: ...
+
+    def save_costs(self, data: bytes) -> None: ...
+
+    def load_orders(self) -> bytes | None: ...
+
+    def save_orders(self, data: bytes) -> None: ...

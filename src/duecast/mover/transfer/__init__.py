@@ -1,0 +1,1 @@
+"""Moves chunks between neighbours: the connections, and their sending and receiving ends."""

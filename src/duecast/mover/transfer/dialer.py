@@ -1,0 +1,133 @@
+"""Opens and ends a mover's WebSockets. The other end must show the certificate of the daemon that was meant."""
+
+import asyncio
+import contextlib
+import fcntl
+import itertools
+import socket
+import struct
+import termios
+import time
+from collections.abc import Iterator
+
+from aiohttp import ClientSession, ClientWebSocketResponse, web
+from yarl import URL
+
+from duecast.config import Cluster, split_address
+from duecast.mover.protocol import MAX_FRAME_BYTES
+from duecast.mover.state_machine.callers import Choice
+from duecast.mover.state_machine.timing import Timing
+from duecast.mover.transfer.link import PATH, LinkSocket
+from duecast.net import patches, tls
+from duecast.net.sockets import connect
+from duecast.net.tasks import at_most, first_to_end
+
+MAX_ORDERS_BYTES = 64 << 20
+
+
+class Dialer:
+    def __init__(self, cluster: Cluster, mover: str, session: ClientSession) -> None:
+        self._cluster, self.mover, self._site, self._session = cluster, mover, cluster.site_of(mover), session
+        self._context = tls.client_context(cluster.certificates, ("site", self._site))
+        self._query = {} if mover == self._site else {"mover": mover}
+        self._beat_s = Timing(cluster.settings).beat_s
+        self.choices = {
+            name: Choice(self._site, cluster.movers(name), cluster.settings)
+            for name in cluster.topology.neighbours()[self._site]
+        }
+
+    async def any_link(self, name: str, rank: int) -> tuple[str, LinkSocket]:
+        """To whichever of the neighbour's movers answers first, the best having a head start.
+
+        So a frozen one holds up nothing. One that refuses is called again, since it may only be restarting.
+        """
+        movers, silence_s = self.choices[name].in_order(rank, time.monotonic()), self._cluster.settings.silence_s
+        if len(movers) == 1:
+            return movers[0], await self.link(name, movers[0], silence_s)
+        answers: list[tuple[str, LinkSocket]] = []
+
+        async def call(turn: int, mover: str) -> None:
+            await asyncio.sleep(turn * min(2 * self._beat_s, silence_s / 2 / len(movers)))
+            while True:
+                with contextlib.suppress(OSError):
+                    return answers.append((mover, await self.link(name, mover, silence_s)))
+                await asyncio.sleep(self._beat_s)
+
+        try:
+            async with asyncio.timeout(1.5 * silence_s):
+                await first_to_end(*itertools.starmap(call, enumerate(movers)))
+            for slower in movers[: movers.index(answers[0][0])]:
+                self.choices[name].failed(slower, time.monotonic())
+            return answers.pop(0)
+        finally:
+            for _, spare in answers:
+                spare.abort()
+
+    async def link(self, name: str, mover: str, patience_s: float) -> LinkSocket:
+        """To this one of the neighbour's movers."""
+        address, identity = self._cluster.address_over_link(mover, self._site), tls.identity("site", name)
+        link = LinkSocket(identity, str(URL.build(path=PATH, query=self._query)))
+        with self._noting_failure(name, mover):
+            async with asyncio.timeout(patience_s):
+                await connect(address, self._context, identity, link)
+                try:
+                    await link.opened()
+                except asyncio.CancelledError:
+                    link.abort()
+                    raise
+        return link
+
+    async def neighbour(self, name: str, path: str) -> ClientWebSocketResponse:
+        mover = self.choices[name].in_order(0, time.monotonic())[0]
+        address = self._cluster.address_over_link(mover, self._site)
+        with self._noting_failure(name, mover):
+            return await self._open(address, path, tls.identity("site", name), MAX_FRAME_BYTES)
+
+    async def controller(self, name: str, through: tuple[str, int] | None = None) -> ClientWebSocketResponse:
+        """Through a neighbour only the leader accepts. Directly any does, and lets us wait until it leads."""
+        address = through or split_address(self._cluster.controllers[name].address)
+        path = f"/v1/mover?{patches.WANTED}" + ("" if through else "&wait")
+        return await self._open(address, path, tls.identity("controller", name), MAX_ORDERS_BYTES)
+
+    @contextlib.contextmanager
+    def _noting_failure(self, name: str, mover: str) -> Iterator[None]:
+        try:
+            yield
+        except OSError:
+            self.choices[name].failed(mover, time.monotonic())
+            raise
+
+    async def _open(
+        self, address: tuple[str, int], path: str, identity: str, limit_bytes: int
+    ) -> ClientWebSocketResponse:
+        url = URL.build(scheme="wss", host=address[0], port=address[1]).join(URL(path)).update_query(self._query)
+        async with asyncio.timeout(self._cluster.settings.silence_s):
+            return await self._session.ws_connect(
+                url, ssl=self._context, server_hostname=identity, max_msg_size=limit_bytes
+            )
+
+
+def is_acknowledged(connection: ClientWebSocketResponse) -> bool:
+    """Whether the other end's kernel has confirmed all that we sent. Then the way there and back works."""
+    with contextlib.suppress(OSError, ValueError, AttributeError):  # as in `cut`
+        return fcntl.ioctl(connection.get_extra_info("socket").fileno(), termios.TIOCOUTQ, bytes(4)) == bytes(4)
+    return False
+
+
+def leave_nothing_behind(connection: LinkSocket | ClientWebSocketResponse | web.WebSocketResponse) -> None:
+    """When it is closed, be it by our death, the kernel drops what is queued, and does not go on sending it."""
+    with contextlib.suppress(OSError, AttributeError):  # as in `cut`
+        if raw := connection.get_extra_info("socket"):
+            raw.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+
+
+async def cut(connection: LinkSocket | ClientWebSocketResponse | web.WebSocketResponse) -> None:
+    """Ends a connection without waiting for a peer that may be gone, and drops what is still queued for it."""
+    leave_nothing_behind(connection)
+    with contextlib.suppress(OSError, AttributeError):  # the latter is how a TLS transport says that it is closed
+        if raw := connection.get_extra_info("socket"):
+            raw.shutdown(socket.SHUT_RDWR)
+    if isinstance(connection, LinkSocket):
+        connection.abort()
+    elif isinstance(connection, ClientWebSocketResponse) or connection.prepared:  # or it left during the handshake
+        await at_most(0.1, connection.close())
