@@ -13,7 +13,7 @@ ext4 with a journal, except for `large_publishes` (sparse files) and `reads_at_t
 |---|---|---|
 | `landings`: an urgent 25 MB arrives while four patient trees of 100,000 files land | 18 and 25 s late; its landing takes 28 and 34 s | on time; 0.15 to 0.23 s |
 | The four patient trees, all landed | 42 and 43 s | 27 to 31 s |
-| `large_publishes`: 1 kB behind four of 20 GB | 45 s | 0.13 s; the four take 46 s as before |
+| `large_publishes`: 1 kB behind four of 20 GB | 45 s | 0.13 s; the four take 46 s as before, and 52 s in a second run |
 | `publishes_at_the_source`: 8.4 s worth of small files, while four trees are being published | 14 and 15 s, and 8 publishes | 9.8 to 10.6 s, and 12 to 16 publishes |
 | `reads_at_the_source`: 10.5 s worth of one file, while five other links carry tiny files | 24 and 31 s late | on time; 10.7 s |
 | `removals`: the same copy, while 3,000 replicas are removed | 13.0 s | 10.6 and 10.7 s |
@@ -43,6 +43,8 @@ Only the last was built. Parking threads brings three dangers, and each has a st
 Work with no promise gets 15% of the time while there is promised work or a chunk is being read or written, and all of
 it otherwise. Such jobs take turns, round robin. At first strictly one ran at a time (`5473eda`), and 1,500 small
 publishes took 13 s against 8. So short jobs, and those that hash large blocks outside the interpreter, run four at once.
+Short first meant three slices of time. The search for broken promises then found 64 publishes of 1 kB that took up to
+10.6 s: they spent their slices waiting for syncs. It now means 200 steps, and a short job runs to its end.
 
 The optional second hashing of large files before a landing is booked by nobody, so it stops when another promise waits.
 A landing whose requests are all cancelled stops too: its space may have been promised to another.
@@ -70,10 +72,25 @@ can be booked, and removed no sync, because each guards against a power loss. Th
 
 ## Measuring
 
-At its first start a mover lands five made-up datasets in a scratch store, with the real code (`mover/calibration.py`).
-That takes 0.07 to 0.16 s. Each real landing or verification then corrects the costs that it depended on, by at most a
+At its first start a mover lands four made-up datasets in a scratch store, with the real code, and creates 225 files
+(`mover/calibration.py`). That takes under 0.1 s. Each real landing or verification then corrects the costs that it depended on, by at most a
 factor of two, so that one frozen job cannot make a site refuse everything (`mover/core/speedometer.py`). The store
 remembers the result. A site reports a third of what it has measured.
+
+We thought that any probe would do, since real work corrects it. But sources and relays land nothing, and a site that
+refuses everything never learns. The first probe (`85f460d`) was wrong in three ways:
+
+| It measured | Reported | Now |
+|---|---|---|
+| The start of 300 movers on 8 cores | a median of 0.74 datasets and 40 files a second; ready after 23 s | It waits while the machine is crowded: 17 and 2,900; ready after 13.5 s, or 9.2 s with no probe |
+| A landing of 200 files, which syncs them one by one | 300 to 590 files a second, where large landings did 13,000 | It times bare creations: 1,100 to 3,500 |
+| The controllers of a lab starting beside it, on 4 cores | about 4 datasets and 10 MB a second | It is repeated once the machine is quiet, and the best figure counts |
+
+**The margin.** In `busy_machine`, five copies of 50,000 files on an idle machine raise the reported speed to about 5,000
+files a second. Then two other programs want each core, and a copy takes 12 s instead of 4.5. The first such copy still
+landed 11 and 14 s before its promise, and after two the speed had fallen to about 2,000. With those programs and a
+`dd` running, `small_datasets` accepted 511 over 39 s, and none was late. The price is paid by bursts of tiny datasets: a
+site accepts about a third of what it could land.
 
 Space is counted as the disk counts it: a replica by the blocks that its files really got. The file system is asked every
 heartbeat, and whatever datasets have grown by since is taken off, so no inventory shows a landing with the free space
@@ -83,6 +100,8 @@ from before it (`mover/core/space.py`).
 
 - A machine that suddenly becomes more than three times slower breaks the promises that were made just before.
 - The speeds are those of the store's disk. A bucket's are still declared, and a crew is measured by whoever leads it.
+- A patient landing still shares the interpreter with the links. With chunks of 125 kB it held a source to about 450 of
+  600 Mbit/s, which the promise absorbed; a faster link would not have. Only transfers outside the interpreter cure that.
 - A slow bucket keeps the turn while it uploads, so publishing at that site gets 15% although the disk is idle.
 - At most 128 jobs with no promise are under way. A further publish waits for one of them to end.
 - Tiny files are read by one thread for all links, which is slow on a file system with a long round trip.
