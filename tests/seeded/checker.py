@@ -8,6 +8,7 @@ from functools import partial
 
 from duecast.controller.state_machine import Core
 from duecast.model.api import RequestView
+from duecast.model.causes import SiteDown
 from duecast.model.chunks import Chunks
 from duecast.model.errors import NotFound
 from duecast.model.events import Event
@@ -61,6 +62,9 @@ class Checker:
         self._last_calls: set[tuple[str, str]] = set()
         self.untold: dict[str, str] = {}
         """The troubles that have not become events, each with its site. A mover that is killed may lose its own."""
+        self.garblings: list[Outage] = []
+        self._unheard: set[str] = set()
+        """The sites that fell silent while their reports were being lost. No controller can tell that from a crash."""
         self._troubles_told: set[str] = set()
         self._stored: defaultdict[str, dict[str, Stored]] = defaultdict(dict)
         self._landed: defaultdict[tuple[str, str], list[list[float]]] = defaultdict(list)
@@ -146,6 +150,8 @@ class Checker:
             self.require(request not in self._ordered, "a refused request has moved nothing", request)
             self._world.counts["saved yes refused"] += "leader failed" in event.detail
         elif event.kind in ("site_down", "site_up"):
+            if event.kind == "site_down" and any(each.start_s < at_s < each.end_s for each in self.garblings):
+                self._unheard.add(site)
             for outage in self.outages.at(site, at_s):
                 outage.known_s = at_s if event.kind == "site_down" and outage.start_s < at_s else math.inf
         elif event.kind == "will_miss":
@@ -171,6 +177,7 @@ class Checker:
         for failure in (*(loss.failure for loss in event.cause.losses), *event.cause.blockers):
             places = set(getattr(failure, "link", None) or [getattr(failure, "site", CONTROL)])
             struck = any(places.issuperset(each.place) for each in self.outages.all)
+            struck |= isinstance(failure, SiteDown) and failure.site in self._unheard
             self.require(struck, "a warning names only real failures", (event.request, event.site, failure))
 
     # Promise 2: complete means complete. And nothing is lost, or sent twice.

@@ -140,6 +140,7 @@ class Faults:
                 leader.do(line.close)
 
         if end := self._begin("messages garbled", CONTROL):
+            self._cluster.checker.garblings.append(self._hit[CONTROL,])
             honest, leader.tamper = leader.tamper, tamper
             self._later(mend, end)
 
