@@ -237,6 +237,7 @@ class Planner:
     def complete(self, promise: Promise, site: int) -> None:
         """The promise has been kept at this destination."""
         promise.destinations -= {site}
+        self.plans[promise.dataset.id].complete(promise, site)
         self._note_change(promise)
 
     def restore(self, promise: Promise) -> None:

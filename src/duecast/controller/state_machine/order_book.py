@@ -212,7 +212,7 @@ def _merged(lists: Iterable[list[Fetch]]) -> list[Fetch]:
             fetches += shared[0]
             continue
         by_round: defaultdict[int, Chunks] = defaultdict(int)
-        for fetch in chain(*shared):
+        for fetch in dict.fromkeys(chain(*shared)):
             by_round[fetch.round] |= span(fetch.first, fetch.end)
         fetches += [Fetch(dataset, *run, round_, True) for round_, chunks in by_round.items() for run in runs(chunks)]
     return fetches

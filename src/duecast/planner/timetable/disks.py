@@ -145,12 +145,10 @@ class Disks:
             np.add.at(self._room, sites, changes)
 
     def _claims_of(self, plans: DatasetPlans) -> dict[int, Space]:
-        dataset, destinations = plans.dataset, set[int]()
+        dataset, destinations = plans.dataset, set(plans.destinations())
         coming = defaultdict(int, self.backfill.get(dataset.id, {}))
-        for promise in plans.promises:
-            destinations |= promise.destinations
-            for link, chunks in promise.plan.routes.items():
-                coming[self._heads[link]] |= chunks
+        for link, chunks in plans.routes():
+            coming[self._heads[link]] |= chunks
         claims = {site: self._chunks_claim(site, dataset, coming[site]) for site in coming.keys() - destinations}
         peak = landing_footprint(dataset)
         return claims | {site: self._landing_claim(site, dataset, peak) for site in destinations}
