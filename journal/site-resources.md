@@ -81,8 +81,12 @@ destination one hop further, can use none of them. So what it lacks is routed af
 each destination by its earliest deadline, and each promise keeps the part that it needs. The router could do that
 already, because landings had given it a round for each destination.
 
-The seeded trials caught one slip: shared bookings were ordered once for each promise, so that the orders seemed to
-overfill the link. They are merged now.
+The seeded trials caught three slips. Shared bookings were ordered once for each promise, so that the orders seemed to
+overfill the link. A sibling's search could put back chunks that had been taken out of a plan, which then booked them
+twice; the checker now refuses that. And a backfill claim outlived its dataset's last request, and stood in the way of the next.
+
+Claims were at first worked out from every plan of the dataset. With 2,000 requests for one dataset, that was three fifths
+of a profile, and a repair under the profiler took 42 s. With running counts it took 7.
 
 ## What it costs
 

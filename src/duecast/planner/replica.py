@@ -145,6 +145,8 @@ def _apply(planner: Planner, update: _Update) -> None:
             planner.withdraw(earlier)
         if promise:
             planner.restore(promise)
+        else:
+            planner.disks.settle()  # as the leader did, before it took any later request for that dataset
     if update.shared:
         for name, value in zip(SHARED, pickle.loads(update.shared), strict=True):
             setattr(planner, name, value)

@@ -453,3 +453,11 @@ def test_after_it_has_heard_nobody_a_site_has_a_whole_silence_to_get_through_aga
         stage.silent = set(silent)
         stage.wait(wait_s)
         assert len(stage.told("site_down")) == down
+
+
+def test_a_loss_that_leaves_no_round_to_repair_in_is_reported_at_once() -> None:
+    stage = Stage("a-b")
+    request = stage.promise("a", "b", 50, 35)
+    stage.wait(12)
+    stage.declare("a-b", 0, failure=True)
+    assert stage.states(request) == {"b": "will_miss"}

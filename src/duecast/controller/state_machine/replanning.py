@@ -157,11 +157,14 @@ class Replanner:
 
     def _commit_steps(self, search: Search[None], limit: Limit) -> Task[bool]:
         """Commits each step that the search proposes, if it still fits. Returns whether all did."""
-        all_fitted = True
-        while not isinstance(proposal := (yield search), Found):
-            yield from self._attribute_losses()
-            with self._planner.draft() as draft:
-                all_fitted &= self._planner.propose(draft, proposal, limit, may_give_up=limit is Limit.CAPACITY)
+        all_fitted, ended = True, False
+        while not ended:
+            step = yield search
+            ended = isinstance(step, Found)
+            if proposal := step.proposal if ended else step:  # its end carries whatever it kept after its last step
+                yield from self._attribute_losses()
+                with self._planner.draft() as draft:
+                    all_fitted &= self._planner.propose(draft, proposal, limit, may_give_up=limit is Limit.CAPACITY)
         return all_fitted
 
     def _backfill(self, began_s: float) -> Task[None]:

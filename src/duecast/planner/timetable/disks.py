@@ -134,6 +134,8 @@ class Disks:
         for dataset in self._stale:
             old = self._claims.pop(dataset, {})
             new = self._claims_of(self._plans[dataset]) if dataset in self._plans else {}
+            if dataset not in self._plans:  # its orders went with its last request
+                self.backfill.pop(dataset, None)
             if new:
                 self._claims[dataset] = new
             for site in old.keys() | new.keys():
