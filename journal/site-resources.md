@@ -102,3 +102,4 @@ The reference scenarios state no limits. Simulated with seed 1, just before `4df
 - The listing that a publish leaves in the store. A publish is only refused where nearly all the space is claimed.
 - A landing's progress. One that is half done still holds all its time, which refuses some copies needlessly.
 - A sender's time is booked by the end of its last booking, not before its first, and the simulator does not charge it.
+- A landing's second write does not come out of the `disk_rate` that arriving chunks are booked against. Declare less where both run at once.
