@@ -134,6 +134,8 @@ class Disks:
         for dataset in self._stale:
             old = self._claims.pop(dataset, {})
             new = self._claims_of(self._plans[dataset]) if dataset in self._plans else {}
+            if dataset not in self._plans:  # its orders went with its last request
+                self.backfill.pop(dataset, None)
             if new:
                 self._claims[dataset] = new
             for site in old.keys() | new.keys():
@@ -145,12 +147,10 @@ class Disks:
             np.add.at(self._room, sites, changes)
 
     def _claims_of(self, plans: DatasetPlans) -> dict[int, Space]:
-        dataset, destinations = plans.dataset, set[int]()
+        dataset, destinations = plans.dataset, set(plans.destinations())
         coming = defaultdict(int, self.backfill.get(dataset.id, {}))
-        for promise in plans.promises:
-            destinations |= promise.destinations
-            for link, chunks in promise.plan.routes.items():
-                coming[self._heads[link]] |= chunks
+        for link, chunks in plans.routes():
+            coming[self._heads[link]] |= chunks
         claims = {site: self._chunks_claim(site, dataset, coming[site]) for site in coming.keys() - destinations}
         peak = landing_footprint(dataset)
         return claims | {site: self._landing_claim(site, dataset, peak) for site in destinations}
