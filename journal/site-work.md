@@ -84,13 +84,15 @@ refuses everything never learns. The first probe (`85f460d`) was wrong in three 
 |---|---|---|
 | The start of 300 movers on 8 cores | a median of 0.74 datasets and 40 files a second; ready after 23 s | It waits while the machine is crowded: 17 and 2,900; ready after 13.5 s, or 9.2 s with no probe |
 | A landing of 200 files, which syncs them one by one | 300 to 590 files a second, where large landings did 13,000 | It times bare creations: 1,100 to 3,500 |
-| The controllers of a lab starting beside it, on 4 cores | about 4 datasets and 10 MB a second | It is repeated once the machine is quiet, and the best figure counts |
+| The controllers of a lab starting beside it, on 4 cores | about 4 datasets and 10 MB a second | It is repeated once the machine is quiet, and the best figure counts: 5 to 23 datasets and 25 to 130 MB |
 
 **The margin.** In `busy_machine`, five copies of 50,000 files on an idle machine raise the reported speed to about 5,000
 files a second. Then two other programs want each core, and a copy takes 12 s instead of 4.5. The first such copy still
 landed 11 and 14 s before its promise, and after two the speed had fallen to about 2,000. With those programs and a
 `dd` running, `small_datasets` accepted 511 over 39 s, and none was late. The price is paid by bursts of tiny datasets: a
 site accepts about a third of what it could land.
+
+The figures for 300 movers, `busy_machine` and `small_datasets` are from before the probe was repeated (`fd61276`).
 
 Space is counted as the disk counts it: a replica by the blocks that its files really got. The file system is asked every
 heartbeat, and whatever datasets have grown by since is taken off, so no inventory shows a landing with the free space
