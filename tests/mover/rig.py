@@ -18,7 +18,7 @@ from aiohttp import ClientSession, web
 from duecast.config import Cluster, ClusterFile
 from duecast.model.chunks import Chunks, from_runs
 from duecast.model.dataset import Dataset
-from duecast.model.orders import INVITATION, KNOCK, Duty, Fetch, Holding, Inventory, MoverState, Orders, Pull, Rates
+from duecast.model.orders import INVITATION, KNOCK, Duty, Fetch, Holding, Inventory, Orders, Pull, Rates
 from duecast.mover.daemon import run_mover
 from duecast.net import certificates, tls
 
@@ -61,8 +61,8 @@ class Rig:
         self.folder, pairs = folder, [link.split("-") for link in links.split()]
         self.ports = {name: free_port() for name in sorted({"leader", *(name for pair in pairs for name in pair)})}
         self.sites = [name for name in self.ports if name != "leader"]
-        crews = {site: [f"{site}.{n + 1}" for n in range(1, movers.get(site, 1))] for site in self.sites}
-        self.ports |= {name: free_port() for names in crews.values() for name in names}
+        further = {site: [f"{site}.{n + 1}" for n in range(1, movers.get(site, 1))] for site in self.sites}
+        self.ports |= {name: free_port() for names in further.values() for name in names}
         self._file: dict[str, Any] = {
             "controllers": [{"name": "leader"}],
             "ledger": {"endpoints": ["127.0.0.1:1"]},
@@ -73,7 +73,7 @@ class Rig:
             "settings": {"slot": slot, "chunk": f"{chunk_bytes}B"},
         }
         for entry in self._file["sites"]:
-            entry["movers"] = [{"name": name} for name in crews[entry["name"]]]
+            entry["movers"] = [{"name": name} for name in further[entry["name"]]]
         self.cluster = self.cluster_seeing()
         self.data = folder / "data"
         self.data.mkdir()
@@ -120,13 +120,9 @@ class Rig:
         if self._runner:
             await until(lambda: all(self.is_at_work(name) or self._movers[name].done() for name in names))
 
-    def crew(self, site: str) -> dict[str, MoverState]:
-        return {mover.name: mover for last in self.inventories[site][-1:] for mover in last.movers}
-
     def is_at_work(self, name: str) -> bool:
         site = self.cluster.site_of(name)
-        crew = self.crew(site)
-        return crew[name].state != "away" if crew else bool(self.inventories[site])
+        return any((inventory.mover or site) == name for inventory in self.inventories[site])
 
     async def stop(self, *sites: str) -> None:
         movers = [self._movers.pop(site) for site in sites]

@@ -26,13 +26,14 @@ class Cluster:
         self._hosts |= {(m.name, n): host for s in file.sites for m in s.movers for n, host in m.link_hosts.items()}
         self.mover_addresses = {s.name: s.address for s in file.sites}
         self.mover_addresses |= {mover.name: mover.address for site in file.sites for mover in site.movers}
+        self._site_of = {mover: site for site in self.sites for mover in self.movers(site)}
         check(file)
 
     def movers(self, site: str) -> list[str]:
         return [site, *(mover.name for mover in self.sites[site].movers)]
 
     def site_of(self, mover: str) -> str:
-        return mover if mover in self.sites else next(site for site in self.sites if mover in self.movers(site))
+        return self._site_of[mover]
 
     def resolve(self, path: str) -> Path:
         return self.path.parent / path

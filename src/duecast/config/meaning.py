@@ -34,7 +34,8 @@ def topology_of(file: ClusterFile) -> Topology:
         disk_bps = _rate_bps(entry.disk_rate, f"sites[{index}].disk_rate") if entry.disk_rate else None
         upload = _upload(entry.s3, f"sites[{index}].s3")
         speeds = _speeds(entry, file.settings.files_per_s, f"sites[{index}]")
-        return Site(entry.name, entry.relay, entry.lat, entry.lon, disk_bps, entry.groups, upload, speeds)
+        movers = tuple(mover.name for mover in entry.movers)
+        return Site(entry.name, entry.relay, entry.lat, entry.lon, disk_bps, entry.groups, upload, speeds, movers)
 
     return Topology(
         tuple(site(index, entry) for index, entry in enumerate(file.sites)),

@@ -8,9 +8,10 @@ from typing import Annotated, Literal, TypeAlias
 from msgspec import Meta, Struct
 
 from duecast.model.causes import SiteFailure
-from duecast.model.chunks import MAX_CHUNKS
+from duecast.model.chunks import MAX_CHUNKS, Chunks, span
 from duecast.model.dataset import Dataset, Name
 from duecast.model.resources import Space, Speeds
+from duecast.model.shards import SHARD_SET_BYTES, chunks_in
 
 ChunkNumber = Annotated[int, Meta(ge=0, le=MAX_CHUNKS)]
 Count = Annotated[int, Meta(ge=0, le=2**62)]
@@ -26,10 +27,16 @@ MOST_TROUBLES = 10
 
 Rates: TypeAlias = tuple[tuple[float, int], ...]
 """A link's declared rate over time, as (since_s, rate_bps) steps in order. The first step is in force already."""
+CLOSED: Rates = ((0.0, 0),)
 
 
 def rate_at(rates: Rates, time_s: float) -> int:
     return next((rate_bps for since_s, rate_bps in reversed(rates) if since_s <= time_s), rates[0][1])
+
+
+def incarnation(boot: str, pauses: int) -> str:
+    """Names a stretch of time for which a mover has run without a break."""
+    return f"{boot}/{pauses}"
 
 
 class Fetch(Struct, frozen=True, array_like=True, gc=False):
@@ -51,10 +58,21 @@ class Pull(Struct, frozen=True):
     """
 
     neighbour: str
+    """A mover. Where either site has several, each pair of movers is a link of its own, with a share of the rate."""
     rates: Rates
     probe_bps: int
     """Above the declared rate only when that was lowered on a measurement: try this rate briefly, to see recovery."""
     fetches: tuple[Fetch, ...]
+    shards: Annotated[bytes, Meta(max_length=SHARD_SET_BYTES)] | None = None
+    """If the site has several movers, this one takes only the chunks in these shards. A little-endian set."""
+
+    def owned(self, dataset: str) -> Chunks:
+        return -1 if self.shards is None else chunks_in(int.from_bytes(self.shards, "little"), dataset)
+
+    def chunks_of(self, fetch: Fetch) -> Chunks:
+        """The chunks of the fetch that are for this mover."""
+        first, end = max(fetch.first, 0), min(fetch.end, MAX_CHUNKS)
+        return span(first, end) & self.owned(fetch.dataset) if first < end else 0
 
 
 class Duty(Struct, frozen=True, gc=False):
@@ -68,7 +86,7 @@ class Duty(Struct, frozen=True, gc=False):
 
 
 class Orders(Struct, frozen=True):
-    """All that one site is to do. Replaces any orders with a lower (term, version), and is ignored otherwise."""
+    """All that one mover is to do. Replaces any orders with a lower (term, version), and is ignored otherwise."""
 
     site: str
     term: int
@@ -87,6 +105,10 @@ class Orders(Struct, frozen=True):
     """A boot of the site's mover, and how many of its troubles are events in the ledger."""
     readers: dict[str, tuple[str, ...]] | None = None
     """For each neighbour, the datasets that it is ordered to fetch from here. It gets no others. None allows all."""
+    steward: bool = True
+    """Of the movers that share a store, only the steward lands, deletes and scrubs there."""
+    incarnation: str = ""
+    """If not empty, the orders' links are closed to a mover that has restarted or paused since it reported this."""
 
 
 class Holding(Struct, frozen=True, array_like=True, gc=False):
@@ -113,8 +135,9 @@ class MoverState(Struct, frozen=True):
 
     name: Name
     state: Literal["leads", "follows", "away"]
+    """The site's steward leads, and the others that are at work follow."""
     received_bytes: Count = 0
-    """Since it joined its present lead."""
+    """Since it started."""
 
 
 class Inventory(Struct, frozen=True):
@@ -137,8 +160,6 @@ class Inventory(Struct, frozen=True):
     """A fresh, sure measurement of the link from each of these neighbours, as a link rate. Zero if it is dead."""
     troubles: tuple[str, ...] = ()
     """What an operator should hear of: a damaged chunk, a changed source file, a full disk."""
-    movers: Annotated[tuple[MoverState, ...], Meta(max_length=256)] = ()
-    """Empty if the site has only one."""
     first_trouble: Count | None = None
     """Its number within the boot. They are repeated until orders confirm them, but an older mover sends each once."""
     more: bool = False
@@ -153,3 +174,10 @@ class Inventory(Struct, frozen=True):
     """The latest of each kind within the last slot. Every inventory repeats them, so a new leader knows too."""
     standby: bool = False
     """It is for a controller that the mover does not obey, and has neither measurements nor troubles."""
+    mover: str = ""
+    """Which of the site's movers this is. Empty for the first."""
+    pauses: Count = 0
+    """How often it has stood still since its start, long enough for the leader to have given its work to others."""
+    received_bytes: Count = 0
+    stalled: bool = False
+    """The store that it shares with the site's other movers does not answer it."""

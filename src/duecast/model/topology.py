@@ -38,6 +38,12 @@ class Site(Struct, frozen=True):
     """None if its replicas are directories."""
     speeds: Speeds = Speeds()
     """As declared. Promises count on the lower of these and what the site's mover has measured."""
+    further_movers: tuple[str, ...] = ()
+    """The names of its movers besides the first, which has the site's name."""
+
+    @property
+    def movers(self) -> tuple[str, ...]:
+        return self.name, *self.further_movers
 
     @property
     def declared_speeds(self) -> Speeds:
@@ -75,6 +81,12 @@ class Topology(Struct, frozen=True):
         for link in self.links:
             rates[link.a][link.b] = rates[link.b][link.a] = link.rate_bps
         return rates
+
+    def peers(self, site: str) -> dict[str, int]:
+        """Every mover of the site's neighbours, with the rate in bps of the whole link to its site."""
+        rates = self.neighbours()[site]
+        movers = {each.name: each.movers for each in self.sites if each.name in rates}
+        return {mover: rate_bps for neighbour, rate_bps in rates.items() for mover in movers[neighbour]}
 
     def _check_sites(self) -> None:
         if len(self.sites) < 2:

@@ -21,15 +21,14 @@ async def run_mover(cluster: Cluster, name: str, *, record: Path | None = None) 
     """Runs until it is cancelled."""
     if name not in cluster.mover_addresses:
         raise Invalid("site", f"{cluster.path.name} has no site {name!r}")
-    site = cluster.site_of(name)
-    with ungrouped(DuecastError), open_record(site, record) as recorder:
+    with ungrouped(DuecastError), open_record(cluster, name, record) as recorder:
         async with ClientSession(connector=TCPConnector(limit=0), timeout=ClientTimeout()) as session:
             await _run(cluster, name, recorder, session)
 
 
 async def _run(cluster: Cluster, name: str, record: Record, session: ClientSession) -> None:
     site = cluster.site_of(name)
-    core = MoverCore(site, uuid.uuid4().hex, cluster.topology.neighbours()[site], cluster.settings, time.monotonic())
+    core = MoverCore(site, uuid.uuid4().hex, cluster.topology.peers(site), cluster.settings, time.monotonic(), name)
     threads = Threads(core.turns)
     with open_site(cluster, site) as store:
         try:

@@ -11,7 +11,7 @@ import msgspec
 from msgspec import Meta, Struct
 
 from duecast.model.chunks import MAX_CHUNKS
-from duecast.model.dataset import DatasetId, Name
+from duecast.model.dataset import DatasetId
 from duecast.model.errors import Invalid
 from duecast.model.orders import ChunkNumber, Count
 
@@ -68,8 +68,6 @@ class Pong(_Message, frozen=True):
     sent_s: Moment
     lag_s: Annotated[float, Meta(ge=0, le=1e6)]
     """How late the sender has lately been in its own work."""
-    movers: Annotated[tuple[Name, ...], Meta(max_length=256)] = ()
-    """Those of its site that are at work, if it has several."""
 
 
 class Have(_Message, frozen=True):

@@ -11,7 +11,7 @@ import msgspec
 from aiohttp import ClientError, web
 from aiohttp.typedefs import Handler
 
-from duecast.config import MAX_MOVERS, Cluster, split_address
+from duecast.config import Cluster, split_address
 from duecast.model.api import Publication
 from duecast.model.errors import Conflict, Invalid, NotFound, Unavailable
 from duecast.model.protocol import Complaint, Verification
@@ -22,7 +22,7 @@ from duecast.mover.state_machine.pacer import Pacer
 from duecast.mover.storage.keeper import Keeper
 from duecast.mover.transfer import link
 from duecast.mover.transfer.dialer import cut, leave_nothing_behind
-from duecast.mover.transfer.sender import Sender, caller_of
+from duecast.mover.transfer.sender import Sender
 from duecast.mover.transfer.wire import Wire
 from duecast.net import http, tls
 from duecast.net.sockets import serve
@@ -70,11 +70,10 @@ class Server:
     ) -> None:
         self._cluster, self._name, self._keeper, self._status = cluster, name, keeper, status
         self._control = control
-        self._pacers: dict[str, dict[str, Pacer]] = {neighbour: {} for neighbour in keeper.core.nominal_bps}
-        self._senders: dict[tuple[str, str], Sender] = {}  # for each mover of each neighbour
-        self._links_at = {
-            name: len(links) for name, links in cluster.topology.neighbours().items() if name in self._pacers
-        }
+        self._pacers = {peer: Pacer() for peer in keeper.core.nominal_bps}
+        self._senders: dict[str, Sender] = {}
+        neighbours = cluster.topology.neighbours()
+        self._links_at = {peer: len(neighbours[cluster.site_of(peer)]) for peer in self._pacers}
         self._tunnels: Counter[str] = Counter()
         keeper.listeners.append(self._notice)
 
@@ -95,7 +94,7 @@ class Server:
                 self._own_address(),
                 context,
                 runner.server,
-                CONTROLLER_CALLS + len(self._pacers) * (MAX_MOVERS + MAX_TUNNELS),
+                CONTROLLER_CALLS + len(self._pacers) * (1 + MAX_TUNNELS),
             )
         except OSError as error:
             raise Invalid(
@@ -106,14 +105,14 @@ class Server:
 
     def charge(self, neighbour: str, wire_bytes: int) -> None:
         """For what else has gone to this neighbour, over the same link as its chunks."""
-        pacers = [pacer for caller, pacer in self._pacers[neighbour].items() if (neighbour, caller) in self._senders]
-        for pacer in pacers:
-            pacer.charge(wire_bytes * self._cluster.settings.payload_share / len(pacers), time.monotonic())
+        if neighbour in self._senders:
+            self._pacers[neighbour].charge(wire_bytes * self._cluster.settings.payload_share, time.monotonic())
 
     def _own_address(self) -> tuple[str | None, int]:
         """Every interface, unless everyone reaches this mover at the same loopback address."""
         host, port = split_address(self._cluster.mover_addresses[self._name])
-        hosts = {host} | {self._cluster.address_over_link(self._name, neighbour)[0] for neighbour in self._pacers}
+        sites = map(self._cluster.site_of, self._pacers)
+        hosts = {host} | {self._cluster.address_over_link(self._name, site)[0] for site in sites}
         return (host if len(hosts) == 1 and host.startswith(("127.", "localhost", "::1")) else None), port
 
     def reoffer(self) -> None:
@@ -125,20 +124,12 @@ class Server:
             sender.notice(dataset)
 
     def _neighbour(self, request: web.Request) -> str:
-        name = tls.caller(request, "site")
-        if name is None or name not in self._pacers:
+        """The mover that is calling. Its certificate names only its site, whose first mover has the site's name."""
+        site = tls.caller(request, "site")
+        peer = request.query.get("mover", site)
+        if peer is None or peer not in self._pacers or self._cluster.site_of(peer) != site:
             raise web.HTTPForbidden(text="only for this site's neighbours")
-        return name
-
-    def _pacer(self, request: web.Request, neighbour: str) -> tuple[str, Pacer]:
-        """Which of the neighbour's movers is calling, and its pacer. However many there are, they share one budget."""
-        caller, pacers = caller_of(request, neighbour), self._pacers[neighbour]
-        if caller not in pacers and len(pacers) >= MAX_MOVERS:
-            gone = next((name for name in pacers if (neighbour, name) not in self._senders), None)
-            if gone is None:
-                raise web.HTTPTooManyRequests
-            del pacers[gone]
-        return caller, pacers.setdefault(caller, Pacer())
+        return peer
 
     def require_controller(self, request: web.Request) -> None:
         if tls.caller(request, "controller") not in self._cluster.controllers:
@@ -146,22 +137,21 @@ class Server:
 
     async def _link(self, request: web.Request) -> web.StreamResponse:
         neighbour = self._neighbour(request)
-        caller, pacer = self._pacer(request, neighbour)
+        pacer = self._pacers[neighbour]
         socket = web.WebSocketResponse(compress=False, max_msg_size=MAX_FRAME_BYTES)
         await socket.prepare(request)
         leave_nothing_behind(socket)
-        if older := self._senders.get((neighbour, caller)):
+        if older := self._senders.get(neighbour):
             older.end()
         links = max(len(self._pacers), self._links_at[neighbour])
-        sender = self._senders[neighbour, caller] = Sender(neighbour, request, socket, self._keeper, pacer, links)
+        sender = self._senders[neighbour] = Sender(neighbour, request, socket, self._keeper, pacer, links)
         try:
             await sender.run()
         except (Invalid, ConnectionError) as error:
             log.warning("the link to %s broke: %s", neighbour, error)
         finally:
-            if self._senders.get((neighbour, caller)) is sender:
-                del self._senders[neighbour, caller]
-                self._keeper.core.callers.left(neighbour, caller)
+            if self._senders.get(neighbour) is sender:
+                del self._senders[neighbour]
             await cut(socket)
         return socket
 

@@ -204,7 +204,6 @@ class Sites:
             self._hear(site, inventory, now_s)
         state.boot, state.number, state.obeying = inventory.boot, inventory.number, inventory.obeying
         state.free_bytes, state.clock_offset_s = inventory.free_bytes, inventory.clock_s - now_s
-        state.movers = inventory.movers
         self._planner.set_resources(site, inventory)
         loose = sorted(state.loose.keys() & self.pinned.keys())
         holdings = self._reported(state, inventory, known, loose)

@@ -8,7 +8,7 @@ from duecast.model.orders import Fetch, Pull
 from duecast.model.settings import Settings
 from duecast.mover.protocol import MANIFEST, MAX_ASKS, Ping, Pong, Probe
 from duecast.mover.state_machine.meter import Meter, burst_bps
-from duecast.mover.state_machine.picker import Picker, chunks_of
+from duecast.mover.state_machine.picker import Picker
 from duecast.mover.state_machine.stock import Claim, Stock
 from duecast.mover.state_machine.timing import Timing
 
@@ -29,9 +29,6 @@ class Inlet:
         self.pull = Pull(neighbour, ((0.0, 0),), 0, ())
         self.picker = Picker((), 0)
         self.rate_bps = 0
-        self._has_spares = False  # the neighbour has several movers
-        self.gap_s = 0.0
-        """The longest that the neighbour has lately been silent."""
         self.heard_s = self.fed_s = self.needed_since_s = now_s
         self.claims: dict[int, Claim] = {}
         self.slot_bytes = 0
@@ -72,17 +69,6 @@ class Inlet:
         return self.rate_bps * self._settings.payload_share / 8
 
     @property
-    def patience_s(self) -> float:
-        """How long it may be silent before another connection is made. A slow link must not be hung up on for ever."""
-        silence_s = self._settings.silence_s
-        return min(silence_s / 2, max(self._timing.lease_s, 1.5 * self.gap_s)) if self._has_spares else silence_s
-
-    def ping_s(self) -> float:
-        """Where either end has several movers, the others take over from one that is silent for a lease."""
-        usual_s = self._settings.silence_s / 5
-        return min(usual_s, self._timing.lease_s / 2) if self._has_spares else usual_s
-
-    @property
     def probing(self) -> bool:
         return self.pull.probe_bps > self.rate_bps
 
@@ -101,7 +87,7 @@ class Inlet:
         shunned = self.shunned.get(fetch.dataset, (0, 0.0))[0]
         if stock.stored is None:
             return None if stock.coming or shunned else MANIFEST
-        return stock.first_to_ask(offered & chunks_of(fetch) & ~shunned)
+        return stock.first_to_ask(offered & self.pull.chunks_of(fetch) & ~shunned)
 
     def has_room(self, extra_s: float, now_s: float) -> bool:
         """Asks keep just ahead of what has arrived, and of what the declared rate could have carried."""
@@ -136,7 +122,6 @@ class Inlet:
     def pong(self, pong: Pong, now_s: float) -> None:
         """A ping that queued behind this link's own data must not widen the window, which would lengthen the queue."""
         round_trip_s = max(0.0, min(now_s - pong.ping_s, self._timing.stall_s))
-        self._has_spares = bool(pong.movers)
         self.lag_s = min(pong.lag_s, self._timing.most_lag_s)
         if self._flushing_s is not None and pong.ping_s >= self._flushing_s:
             self._flushing_s = None
@@ -184,7 +169,7 @@ class Inlet:
         self._probe_trusted = not self._fillers
 
     def wants_ping(self, now_s: float) -> bool:
-        if self.needed and now_s - self.pinged_s >= self.ping_s():
+        if self.needed and now_s - self.pinged_s >= self._settings.silence_s / 5:
             return True
         return self.cancelled and self._should_be_empty
 
@@ -204,7 +189,7 @@ class Inlet:
 
     def take_measurement(self, now_s: float) -> int | None:
         probed_bps, self._probed_bps = self._probed_bps, None
-        if self.silent_s(now_s) > self._settings.silence_s * (2 if self._has_spares else 1):  # two changes of lead
+        if self.silent_s(now_s) > self._settings.silence_s:
             return 0
         if probed_bps is not None and self.probing:
             return probed_bps

@@ -150,6 +150,9 @@ class Intake:
                 inlet.needed_since_s = now_s
             inlet.pull = given.get(name) or Pull(name, inlet.pull.rates, 0, ())
             inlet.picker = Picker(inlet.pull.fetches, self._settings.round_at(leader_s))
+            for claim in list(inlet.claims.values()):
+                if claim.chunk != MANIFEST and not inlet.pull.owned(claim.stock.dataset.id) >> claim.chunk & 1:
+                    self._cancel(claim)
             self._watch(inlet)
             self._follow_rate(inlet, leader_s)
 
@@ -162,7 +165,6 @@ class Intake:
         self._stirred |= self.inlets
         current_round, slot = self._settings.round_at(leader_s), self._settings.slot_at(leader_s)
         for inlet in self.inlets.values():
-            inlet.gap_s *= LAG_FADE
             self._follow_rate(inlet, leader_s)
             if inlet.picker.round != current_round:
                 inlet.picker = Picker(inlet.pull.fetches, current_round)
@@ -173,10 +175,9 @@ class Intake:
                 self._send(inlet, inlet.ping(now_s))
             if probe := inlet.probe(slot):
                 self._send(inlet, probe)
-            silent = inlet.silent_s(now_s) > inlet.patience_s or inlet.is_clogged(now_s)
+            silent = inlet.silent_s(now_s) > self._settings.silence_s or inlet.is_clogged(now_s)
             if silent or (inlet.needed and inlet.look_into_slowness(now_s)):
                 self._out.append(HangUp(inlet.neighbour))
-                inlet.gap_s = max(inlet.gap_s, inlet.silent_s(now_s))
                 self.disconnected(inlet.neighbour)
 
     def ask(self, now_s: float) -> None:
@@ -259,7 +260,7 @@ class Intake:
 
     def _heard(self, neighbour: str, now_s: float) -> Inlet:
         inlet = self._stirred[neighbour] = self.inlets[neighbour]
-        inlet.gap_s, inlet.heard_s = max(inlet.gap_s, inlet.silent_s(now_s)), now_s
+        inlet.heard_s = now_s
         return inlet
 
     def _send(self, inlet: Inlet, message: ToSender) -> None:

@@ -8,7 +8,6 @@ from duecast.model.settings import Settings
 from duecast.mover.state_machine.inlet import Inlet
 from duecast.mover.state_machine.instructions import Instruction, Scheduled
 from duecast.mover.state_machine.pacer import capacity_bytes
-from duecast.mover.state_machine.picker import chunks_of
 from duecast.mover.state_machine.stock import Stock
 
 
@@ -79,6 +78,6 @@ class Schedule:
                 break
             if stock := self._stocks.get(fetch.dataset):
                 before = counted.get(fetch.dataset, stock.held)
-                counted[fetch.dataset] = before | chunks_of(fetch)
-                size_bytes += stock.dataset.bytes_in(chunks_of(fetch) & ~before & stock.dataset.whole)
+                counted[fetch.dataset] = before | inlet.pull.chunks_of(fetch)
+                size_bytes += stock.dataset.bytes_in(inlet.pull.chunks_of(fetch) & ~before & stock.dataset.whole)
         return min(size_bytes, limit_bytes)

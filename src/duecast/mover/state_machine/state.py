@@ -15,9 +15,8 @@ from msgspec.structs import replace
 from duecast.model.causes import SiteFailure
 from duecast.model.dataset import Dataset
 from duecast.model.errors import Invalid
-from duecast.model.orders import MAX_INVENTORY_BYTES, Holding, Inventory, Orders, rate_at
+from duecast.model.orders import CLOSED, MAX_INVENTORY_BYTES, Holding, Inventory, Orders, incarnation, rate_at
 from duecast.model.settings import Settings
-from duecast.mover.state_machine.callers import Callers
 from duecast.mover.state_machine.clock import MAX_CLOCK_S, LeaderClock
 from duecast.mover.state_machine.instructions import Free, Instruction, Land, Reoffer
 from duecast.mover.state_machine.intake import Intake
@@ -68,23 +67,29 @@ def _without_idle_probes(orders: Orders) -> Orders:
     return replace(orders, pulls=tuple(pulls))
 
 
+def _without_links(orders: Orders) -> Orders:
+    pulls = tuple(replace(pull, rates=CLOSED, probe_bps=0, fetches=()) for pull in orders.pulls)
+    return replace(orders, pulls=pulls, serves=dict.fromkeys(orders.serves, CLOSED))
+
+
 class MoverCore:
-    def __init__(self, site: str, boot: str, neighbours: dict[str, int], settings: Settings, now_s: float) -> None:
-        """`neighbours` has the rate of each link in the topology."""
-        self.site, self.settings, self.timing = site, settings, Timing(settings)
+    def __init__(
+        self, site: str, boot: str, neighbours: dict[str, int], settings: Settings, now_s: float, mover: str = ""
+    ) -> None:
+        """`neighbours` has each mover of the neighbouring sites, with the rate of the link to it in the topology."""
+        self.site, self.mover, self.settings, self.timing = site, mover or site, settings, Timing(settings)
         self._boot, self.nominal_bps = boot, neighbours
         self.stocks: dict[str, Stock] = {}
         self.orders: Orders | None = None
         self.last_calls = LastCalls(settings, self.stocks)
         self._out: list[Instruction] = []
         self.intake = Intake(list(neighbours), settings, self.stocks, self._out, now_s)
-        self.callers = Callers(settings)
         self.readers = Readers()
         self.turns = Turns(self._due_s, self.timing.blocked_s)
         self.space, self.speedometer = StoreSpace(), Speedometer()
-        self.movers: tuple[str, ...] = ()
-        """Those of the site that are at work, if it has several. `rank` is this one's place among them."""
-        self.rank = 0
+        self.stalled = False
+        """See `Inventory`."""
+        self._pauses = 0
         self._schedule = Schedule(settings, self.intake.inlets, self.stocks, self._out)
         self._fresh = False  # the orders came from a controller, not from the disk
         self._clock = LeaderClock(settings.heartbeat_s)
@@ -128,6 +133,8 @@ class MoverCore:
             self._clock.forget()
         self._new_rates |= self.orders is not None and _rates(orders) != _rates(self.orders)
         orders = _without_idle_probes(orders)  # now, since orders that are saved or relayed get a later clock
+        if orders.incarnation not in ("", incarnation(self._boot, self._pauses)):
+            orders = _without_links(orders)
         self.orders, self._fresh = orders, fresh
         self.hear_clock(orders.clock_s, now_s)
         if orders.troubles_told[0] == self._boot:
@@ -147,21 +154,24 @@ class MoverCore:
     def obeying(self) -> tuple[int, int]:
         return (self.orders.term, self.orders.version) if self.orders else (0, 0)
 
+    @property
+    def is_steward(self) -> bool:
+        """Whether the leader has left it to this mover to land and delete in the store, and has not since lost it."""
+        orders = self.orders
+        return bool(orders and orders.steward and orders.incarnation in ("", incarnation(self._boot, self._pauses)))
+
     def serve_bps(self, neighbour: str, now_s: float) -> int:
         """Nothing just after a freeze, since news of a lower rate may be waiting to be read."""
         if self.intake.pulse.paused_since(now_s - self.timing.tick_s, now_s):
             return 0
-        rates = self.orders.serves.get(neighbour) if self.orders else None
-        return rate_at(rates, self.leader_s(now_s)) if rates else self.nominal_bps[neighbour]
+        if not (self.orders and self.orders.serves):
+            return self.nominal_bps[neighbour]
+        return rate_at(self.orders.serves.get(neighbour, CLOSED), self.leader_s(now_s))
 
     def is_closed(self, neighbour: str, now_s: float) -> bool:
         """An operator has declared that the link carries nothing. One that was only measured dead may be tried."""
         rates = self.orders.serves.get(neighbour) if self.orders else None
         return bool(rates and not rate_at(rates, self.leader_s(now_s)) and not self.intake.inlets[neighbour].probing)
-
-    def share(self, neighbour: str, caller: str, now_s: float) -> float:
-        """How much of the link to a neighbour is for the connection of this one of its movers."""
-        return self.callers.share(neighbour, caller, now_s)
 
     def tick(self, now_s: float) -> None:
         """Call every `timing.tick_s`."""
@@ -173,8 +183,12 @@ class MoverCore:
             self.strained(now_s)
             for inlet in self.intake.inlets.values():  # a neighbour is not silent just because nobody listened
                 inlet.heard_s, inlet.fed_s = min(now_s, inlet.heard_s + late_s), min(now_s, inlet.fed_s + late_s)
+        self._pauses += woken
         if self.orders is None:
             return
+        if woken and self.orders.incarnation:  # its shares of the links may be others' by now
+            self.orders, self._new_rates = _without_links(self.orders), True
+            self.intake.order(self.orders.pulls, self.leader_s(now_s), now_s)
         (self._schedule.update if woken else self._schedule.tick)(self.leader_s(now_s))
         self.intake.tick(self.leader_s(now_s), now_s)
         self._order_jobs(now_s)
@@ -209,6 +223,17 @@ class MoverCore:
             self.intake.cancel_needless()
             stock.received_bytes = {chunk: got for chunk, got in stock.received_bytes.items() if stock.lacks(chunk)}
         self._land_if_whole(dataset)
+
+    def gone(self, dataset: str) -> None:
+        """Another of the site's movers has deleted the dataset from the store that they share."""
+        if dataset in self.stocks and dataset in self._landing:
+            self.holds(Stored(self.stocks[dataset].dataset))
+        elif self.stocks.pop(dataset, None):
+            self._note_change(dataset)
+            self.intake.cancel_needless()
+            if dataset in self._duties:
+                self.stocks[dataset] = Stock(self._duties[dataset])
+                self.intake.wake(dataset, -1)
 
     def takes(self, dataset: str, footprint: Footprint) -> None:
         """Call before `holds`, and from time to time while a tree is built."""
@@ -246,7 +271,7 @@ class MoverCore:
 
     @property
     def has_news(self) -> bool:
-        return bool(self._to_leader.changed) or self._troubles.has_unsent or self._new_loss
+        return bool(self._to_leader.changed) or self._troubles.has_unsent or self._new_loss or self._new_rates
 
     @property
     def has_urgent_news(self) -> bool:
@@ -297,13 +322,15 @@ class MoverCore:
             self._new_leader = self._new_rates = self._new_loss = False
         obeying = self.obeying  # saved ones too, or all its chunks would count as lost for a moment after a restart
         head = self.site, self._boot, stream.number, full
-        tail = measured_bps, troubles, (), first_trouble
+        tail = measured_bps, troubles, first_trouble
         inventory = Inventory(
             *head, holdings, free_bytes, date_s, obeying, *tail, more=bool(stream.unlisted), standby=bool(standby)
         )
         _, free_inodes, block_bytes = self.space.vacancy
         inventory = replace(inventory, free_inodes=free_inodes, block_bytes=block_bytes, speeds=self.speedometer.speeds)
-        return replace(inventory, failures=self._troubles.failures(now_s - self.settings.slot_s))
+        mover, received_bytes = "" if self.mover == self.site else self.mover, self.intake.received_bytes
+        inventory = replace(inventory, mover=mover, pauses=self._pauses, received_bytes=received_bytes)
+        return replace(inventory, stalled=self.stalled, failures=self._troubles.failures(now_s - self.settings.slot_s))
 
     def _measurements(self, now_s: float) -> dict[str, int]:
         readings = {name: inlet.take_measurement(now_s) for name, inlet in self.intake.inlets.items()}
@@ -331,6 +358,8 @@ class MoverCore:
 
     def _is_unwanted(self, stock: Stock) -> bool:
         dataset, kept = stock.dataset.id, stock.stored and stock.stored.kept
+        if stock.stored and not self.is_steward:
+            return False
         return self._fresh and (dataset in self._removals if kept else dataset not in self._duties)
 
     def _order_jobs(self, now_s: float) -> None:
@@ -354,6 +383,6 @@ class MoverCore:
         if dataset not in self._promised or dataset in self._landing or dataset in self._land_again_s:
             return
         stock = self.stocks[dataset]
-        if stock.held == stock.dataset.whole and not self._promised[dataset] <= stock.checked_for:
+        if self.is_steward and stock.held == stock.dataset.whole and not self._promised[dataset] <= stock.checked_for:
             self._landing[dataset] = self._promised[dataset]
             self._out.append(Land(dataset))

@@ -24,9 +24,6 @@ class Timing:
         """A probe is at most this much faster than its link's declared rate, and so costs a tenth of a slot of it."""
         self.most_lag_s = settings.round_s / 8
         """The most that is asked for in addition, on account of each end being short of CPU or disk."""
-        self.lease_s = _within(0.4, settings.round_s / 6, 0.4 * settings.silence_s)
-        """One of a site's several movers is given up after this much silence, which a round absorbs."""
-        self.beat_s = self.lease_s / 8
         self.blocked_s = _within(0.1, settings.round_s / 10, 2.0)
         """A local job that takes no step for this long lets the next one run."""
         self.strain_s = 0.1

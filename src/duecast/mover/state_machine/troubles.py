@@ -54,9 +54,3 @@ class Troubles:
         told = min(max(0, count - self._first), len(self._texts))
         del self._texts[:told]
         self._first, self._sent = self._first + told, max(0, self._sent - told)
-
-    def hand_over(self) -> tuple[str, ...]:
-        """For a follower, whose lead reports them as its own."""
-        first, texts = self.send()
-        self.confirm(first + len(texts))
-        return texts

@@ -13,6 +13,7 @@ from pathlib import Path
 
 import msgspec
 
+from duecast.config import Cluster
 from duecast.model.chunks import Chunks, runs
 from duecast.model.orders import Orders
 from duecast.mover.storage.interface import Copy
@@ -21,19 +22,23 @@ log = logging.getLogger(__name__)
 
 
 class Record:
-    def __init__(self, site: str, file: int | None, events: frozenset[str] | None = None) -> None:
-        self._site, self._file, self._events = site, file, events
+    def __init__(self, cluster: Cluster, mover: str, file: int | None) -> None:
+        self._cluster, self._site, self._file = cluster, cluster.site_of(mover), file
+        self._signature = {"mover": mover} if cluster.sites[self._site].movers else {}
         self._booked: dict[str, list[tuple[str, int, int, int]]] = {}
 
-    def only(self, events: frozenset[str]) -> "Record":
-        return Record(self._site, self._file, events)
-
     def write(self, event: str, fields: dict[str, object]) -> None:
-        if self._file is not None and (self._events is None or event in self._events):
-            try:
-                os.write(self._file, msgspec.json.encode({"event": event, "t": time.time()} | fields) + b"\n")
-            except OSError as error:
-                log.warning("cannot write to the record: %s", error)
+        """A line's `from` is given as a mover. It is written as that mover's site, with `peer` if that has several."""
+        if self._file is None:
+            return
+        line = {"event": event, "t": time.time()} | fields | self._signature
+        if peer := fields.get("from"):
+            site = line["from"] = self._cluster.site_of(str(peer))
+            line |= {"peer": peer} if self._cluster.sites[site].movers else {}
+        try:
+            os.write(self._file, msgspec.json.encode(line) + b"\n")
+        except OSError as error:
+            log.warning("cannot write to the record: %s", error)
 
     def holds(self, copies: list[Copy]) -> None:
         datasets = {copy.stored.dataset.id: list(runs(copy.stored.held)) for copy in copies}
@@ -46,9 +51,10 @@ class Record:
             return
         booked: dict[str, list[tuple[str, int, int, int]]] = {}
         for pull in orders.pulls:
+            neighbour = self._cluster.site_of(pull.neighbour)
             for fetch in pull.fetches:
                 if fetch.booked:
-                    booked.setdefault(fetch.dataset, []).append((pull.neighbour, fetch.round, fetch.first, fetch.end))
+                    booked.setdefault(fetch.dataset, []).append((neighbour, fetch.round, fetch.first, fetch.end))
         before = self._booked
         changed = {each: booked.get(each, []) for each in before | booked if booked.get(each) != before.get(each)}
         self._booked = booked
@@ -64,12 +70,12 @@ class Record:
 
 
 @contextmanager
-def open_record(site: str, path: Path | None) -> Iterator[Record]:
+def open_record(cluster: Cluster, mover: str, path: Path | None) -> Iterator[Record]:
     if path is None:
-        yield Record(site, None)
+        yield Record(cluster, mover, None)
         return
     path.parent.mkdir(parents=True, exist_ok=True)
     with path.open("a+b", buffering=0) as file:
         if file.tell() and os.pread(file.fileno(), 1, file.tell() - 1) != b"\n":
             file.write(b"\n")  # a power loss cut the last line short
-        yield Record(site, file.fileno())
+        yield Record(cluster, mover, file.fileno())

@@ -3,24 +3,19 @@
 import asyncio
 import contextlib
 import fcntl
-import itertools
 import socket
 import struct
 import termios
-import time
-from collections.abc import Iterator
 
 from aiohttp import ClientSession, ClientWebSocketResponse, web
 from yarl import URL
 
 from duecast.config import Cluster, split_address
 from duecast.mover.protocol import MAX_FRAME_BYTES
-from duecast.mover.state_machine.callers import Choice
-from duecast.mover.state_machine.timing import Timing
 from duecast.mover.transfer.link import PATH, LinkSocket
 from duecast.net import patches, tls
 from duecast.net.sockets import connect
-from duecast.net.tasks import at_most, first_to_end
+from duecast.net.tasks import at_most
 
 MAX_ORDERS_BYTES = 64 << 20
 
@@ -30,58 +25,22 @@ class Dialer:
         self._cluster, self.mover, self._site, self._session = cluster, mover, cluster.site_of(mover), session
         self._context = tls.client_context(cluster.certificates, ("site", self._site))
         self._query = {} if mover == self._site else {"mover": mover}
-        self._beat_s = Timing(cluster.settings).beat_s
-        self.choices = {
-            name: Choice(self._site, cluster.movers(name), cluster.settings)
-            for name in cluster.topology.neighbours()[self._site]
-        }
 
-    async def any_link(self, name: str, rank: int) -> tuple[str, LinkSocket]:
-        """To whichever of the neighbour's movers answers first, the best having a head start.
-
-        So a frozen one holds up nothing. One that refuses is called again, since it may only be restarting.
-        """
-        movers, silence_s = self.choices[name].in_order(rank, time.monotonic()), self._cluster.settings.silence_s
-        if len(movers) == 1:
-            return movers[0], await self.link(name, movers[0], silence_s)
-        answers: list[tuple[str, LinkSocket]] = []
-
-        async def call(turn: int, mover: str) -> None:
-            await asyncio.sleep(turn * min(2 * self._beat_s, silence_s / 2 / len(movers)))
-            while True:
-                with contextlib.suppress(OSError):
-                    return answers.append((mover, await self.link(name, mover, silence_s)))
-                await asyncio.sleep(self._beat_s)
-
-        try:
-            async with asyncio.timeout(1.5 * silence_s):
-                await first_to_end(*itertools.starmap(call, enumerate(movers)))
-            for slower in movers[: movers.index(answers[0][0])]:
-                self.choices[name].failed(slower, time.monotonic())
-            return answers.pop(0)
-        finally:
-            for _, spare in answers:
-                spare.abort()
-
-    async def link(self, name: str, mover: str, patience_s: float) -> LinkSocket:
-        """To this one of the neighbour's movers."""
-        address, identity = self._cluster.address_over_link(mover, self._site), tls.identity("site", name)
+    async def link(self, peer: str) -> LinkSocket:
+        address, identity = self._locate(peer)
         link = LinkSocket(identity, str(URL.build(path=PATH, query=self._query)))
-        with self._noting_failure(name, mover):
-            async with asyncio.timeout(patience_s):
-                await connect(address, self._context, identity, link)
-                try:
-                    await link.opened()
-                except asyncio.CancelledError:
-                    link.abort()
-                    raise
+        async with asyncio.timeout(self._cluster.settings.silence_s):
+            await connect(address, self._context, identity, link)
+            try:
+                await link.opened()
+            except asyncio.CancelledError:
+                link.abort()
+                raise
         return link
 
-    async def neighbour(self, name: str, path: str) -> ClientWebSocketResponse:
-        mover = self.choices[name].in_order(0, time.monotonic())[0]
-        address = self._cluster.address_over_link(mover, self._site)
-        with self._noting_failure(name, mover):
-            return await self._open(address, path, tls.identity("site", name), MAX_FRAME_BYTES)
+    async def neighbour(self, peer: str, path: str) -> ClientWebSocketResponse:
+        address, identity = self._locate(peer)
+        return await self._open(address, path, identity, MAX_FRAME_BYTES)
 
     async def controller(self, name: str, through: tuple[str, int] | None = None) -> ClientWebSocketResponse:
         """Through a neighbour only the leader accepts. Directly any does, and lets us wait until it leads."""
@@ -89,13 +48,9 @@ class Dialer:
         path = f"/v1/mover?{patches.WANTED}" + ("" if through else "&wait")
         return await self._open(address, path, tls.identity("controller", name), MAX_ORDERS_BYTES)
 
-    @contextlib.contextmanager
-    def _noting_failure(self, name: str, mover: str) -> Iterator[None]:
-        try:
-            yield
-        except OSError:
-            self.choices[name].failed(mover, time.monotonic())
-            raise
+    def _locate(self, peer: str) -> tuple[tuple[str, int], str]:
+        """The address of a neighbour's mover, and the identity in its certificate."""
+        return self._cluster.address_over_link(peer, self._site), tls.identity("site", self._cluster.site_of(peer))
 
     async def _open(
         self, address: tuple[str, int], path: str, identity: str, limit_bytes: int

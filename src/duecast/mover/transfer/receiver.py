@@ -36,8 +36,6 @@ class Receiver:
         self._neighbour, self._core, self._inbox, self._dialer, self._act = neighbour, core, inbox, dialer, act
         self._unsent: asyncio.Queue[ToSender] = asyncio.Queue(MAX_UNSENT)
         self._hung_up = asyncio.Event()
-        self._choice = dialer.choices[neighbour]
-        self._mover = neighbour  # the one of its movers that was called last
 
     def send(self, message: ToSender) -> None:
         try:
@@ -46,26 +44,18 @@ class Receiver:
             self.hang_up()
 
     def hang_up(self) -> None:
-        """Only silence is held against the neighbour's mover. A connection also crawls when this one is busy."""
-        inlet, now_s = self._core.intake.inlets[self._neighbour], time.monotonic()
-        if now_s - inlet.heard_s > self._core.timing.lease_s:
-            self._choice.failed(self._mover, now_s)
         self._hung_up.set()
 
     async def run(self) -> None:
         while True:
-            called_s = time.monotonic()
             try:
-                self._mover, socket = await self._dialer.any_link(self._neighbour, self._core.rank)
+                socket = await self._dialer.link(self._neighbour)
             except OSError as error:
                 log.debug("cannot reach %s: %s", self._neighbour, error)
                 await self._pause()
                 continue
             await self._use(socket)
-            if self._choice.has_spares:  # another is called at once, unless each hangs up at once
-                await asyncio.sleep(called_s + self._core.timing.beat_s - time.monotonic())
-            else:
-                await self._pause()
+            await self._pause()
 
     async def _pause(self) -> None:
         """A link that has work is tried again promptly, and an idle one now and then."""
@@ -117,5 +107,3 @@ class Receiver:
                 intake.filler(name, len(data), last, now_s)
             case Pong():
                 intake.ponged(name, message, now_s)
-                if self._choice.would_move(self._mover, message.movers, self._core.rank, now_s):
-                    self._hung_up.set()

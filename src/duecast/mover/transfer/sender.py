@@ -32,11 +32,6 @@ PIECE_FIELDS_BYTES = 27
 """What a piece's message has besides its data."""
 
 
-def caller_of(request: web.Request, site: str) -> str:
-    """Which of a site's movers this is. Its first has the site's name, and does not say so."""
-    return request.query.get("mover", site)
-
-
 def _has_tiny_files(copy: Copy, chunk: int) -> bool:
     """Whether the chunk must be gathered from so many files that opening them is most of the work."""
     manifest, dataset = copy.manifest, copy.stored.dataset
@@ -60,7 +55,6 @@ class Sender:
     ) -> None:
         """`links` is how many the busier of the two sites has."""
         self._largest_bytes = max(BLOCK_BYTES, min(PIECES_BYTES // links, protocol.MAX_PIECE_BYTES))
-        self._caller = caller_of(request, neighbour)
         self._neighbour, self._socket, self._keeper, self._pacer = neighbour, socket, keeper, pacer
         self._request, self._core, self._wire = request, keeper.core, Wire(socket.get_extra_info("socket"))
         self._told_bps = self._probe_bps = 0
@@ -108,7 +102,6 @@ class Sender:
         async for frame in self._socket:
             if frame.type == WSMsgType.ERROR:
                 return
-            self._core.callers.heard(self._neighbour, self._caller, time.monotonic())
             match message := protocol.decode(protocol.TO_SENDER, frame.data):
                 case Ask(serial):
                     self._asks[serial] = message, time.monotonic()
@@ -123,7 +116,7 @@ class Sender:
                     self._probe_bps = min(rate_bps, self._core.nominal_bps[self._neighbour])
                     self._probed.set()
                 case Ping(sent_s):
-                    await self._send(Pong(sent_s, time.monotonic(), self._core.intake.lag_s, self._core.movers))
+                    await self._send(Pong(sent_s, time.monotonic(), self._core.intake.lag_s))
             if len(self._asks) > protocol.MAX_ASKS or len(self._watched) > protocol.MAX_WATCHED:
                 raise Invalid("message", "asks for too much at once")
 
@@ -210,8 +203,7 @@ class Sender:
 
     def _bytes_per_s(self, now_s: float) -> float:
         rate_bps = min(self._told_bps, self._core.serve_bps(self._neighbour, now_s))
-        share = self._core.share(self._neighbour, self._caller, now_s)
-        return rate_bps * share * self._core.settings.payload_share / 8
+        return rate_bps * self._core.settings.payload_share / 8
 
     def _piece_bytes(self, bytes_per_s: float) -> int:
         return max(1, min(int(bytes_per_s * self._core.timing.piece_s), self._largest_bytes))
