@@ -21,6 +21,7 @@ from duecast.mover.state_machine.state import MoverCore
 from duecast.mover.state_machine.turns import Turns
 from duecast.mover.storage.interface import BLOCK_BYTES, Copy, Damaged, Overtaken, Store
 from duecast.mover.storage.record import Record
+from duecast.mover.workers import Workers
 
 log = logging.getLogger(__name__)
 _T = TypeVar("_T")
@@ -41,11 +42,13 @@ class Threads:
         )  # reads of tiny files: more threads only fight for the interpreter
         self.bucket = ThreadPoolExecutor(16, "bucket")  # so that a bucket that hangs holds up no read from the disk
         self.chores = ThreadPoolExecutor(2, "chores")
+        self.workers = Workers()
 
     def close(self) -> None:
         self.jobs.close()
         for pool in self.write, self.read, self.gather, self.bucket, self.chores:
             pool.shutdown(cancel_futures=True)
+        self.workers.close()
 
 
 def on(pool: ThreadPoolExecutor, work: Callable[[], _T]) -> asyncio.Future[_T]:
