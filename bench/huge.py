@@ -24,12 +24,12 @@ from msgspec.structs import replace
 from bench.movers import Bench, peak_mib
 from bench.race.course import LAB, draw
 from duecast.controller.state_machine import Core, Output
+from duecast.dataset.manifest import HASH_BYTES, decode_manifest
 from duecast.model.chunks import MAX_CHUNKS, from_runs, runs
 from duecast.model.orders import Duty, Fetch, Holding, Inventory, Orders, Pull
 from duecast.model.scenario import ScenarioRequest
 from duecast.model.settings import Settings
 from duecast.model.units import TB
-from duecast.mover.manifest import HASH_BYTES, decode_manifest
 from duecast.mover.storage.survey import Hasher
 from duecast.mover.storage.tree import Tree
 from duecast.simulator.summary import simulate

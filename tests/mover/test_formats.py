@@ -11,10 +11,10 @@ from blake3 import blake3
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
+from duecast.dataset.listing import Entry, Kind, read_listing
+from duecast.dataset.manifest import Manifest, decode_manifest
 from duecast.model.errors import Invalid
 from duecast.mover import protocol
-from duecast.mover.listing import Entry, Kind, read_listing
-from duecast.mover.manifest import Manifest, decode_manifest
 from duecast.mover.storage.files import delete_tree
 from duecast.mover.storage.landing import build_tree
 from duecast.mover.storage.parts import Parts

@@ -3,7 +3,7 @@
 import os
 from pathlib import Path
 
-from duecast.mover.listing import overhead_bytes
+from duecast.dataset.listing import overhead_bytes
 
 _BLOCK_BYTES = 1 << 20
 _FILE_NAME = "noise.bin"

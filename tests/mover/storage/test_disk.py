@@ -9,9 +9,9 @@ from pathlib import Path
 
 import pytest
 
+from duecast.dataset.listing import overhead_bytes
 from duecast.model.chunks import span
 from duecast.model.errors import Conflict, Invalid
-from duecast.mover.listing import overhead_bytes
 from duecast.mover.storage import index, parts, survey, syncing
 from duecast.mover.storage.disk import DiskStore, open_store
 from duecast.mover.storage.files import delete_tree

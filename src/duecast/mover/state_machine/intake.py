@@ -7,11 +7,11 @@ this mover slept through: nobody knows when the pieces in its socket came, so it
 
 import itertools
 
+from duecast.dataset.manifest import HASH_BYTES, MAX_MANIFEST_BYTES
 from duecast.model.chunks import Chunks, from_runs
 from duecast.model.errors import Invalid
 from duecast.model.orders import Fetch, Pull, rate_at
 from duecast.model.settings import Settings
-from duecast.mover.manifest import HASH_BYTES, MAX_MANIFEST_BYTES
 from duecast.mover.protocol import MANIFEST, Ask, Cancel, Have, Pace, Pong, ToSender, Watch
 from duecast.mover.state_machine.inlet import LOSS, Inlet
 from duecast.mover.state_machine.instructions import HangUp, Instruction, Send

@@ -18,9 +18,9 @@ from pathlib import Path
 import msgspec
 from blake3 import blake3
 
+from duecast.dataset.listing import Entry, Kind
 from duecast.model.errors import Invalid
 from duecast.model.resources import Space
-from duecast.mover.listing import Entry, Kind
 from duecast.mover.scheduler import timed_s
 from duecast.mover.state_machine.speedometer import LANDING_SHARE, Work
 from duecast.mover.storage.disk import DiskStore, open_store

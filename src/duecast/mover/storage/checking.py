@@ -8,9 +8,9 @@ from typing import Protocol, TypeAlias
 
 from blake3 import blake3
 
+from duecast.dataset.manifest import Manifest
 from duecast.model.chunks import Chunks, members
 from duecast.model.dataset import Dataset
-from duecast.mover.manifest import Manifest
 from duecast.mover.storage.files import GONE, UNREADABLE, patiently
 from duecast.mover.storage.interface import BLOCK_BYTES, Damaged, Unreadable
 

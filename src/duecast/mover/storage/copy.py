@@ -6,9 +6,9 @@ from collections.abc import Callable, Iterable
 from contextlib import suppress
 from pathlib import Path
 
+from duecast.dataset.manifest import Manifest
 from duecast.model.chunks import Chunks, members
 from duecast.model.errors import Invalid
-from duecast.mover.manifest import Manifest
 from duecast.mover.scheduler import Lock, spare_time
 from duecast.mover.storage.checking import as_damage, checked_blocks, damaged_among
 from duecast.mover.storage.files import look_up, move_folder, sync_path

@@ -26,9 +26,9 @@ from typing import TYPE_CHECKING
 from blake3 import blake3
 
 from duecast.config import Cluster, is_bucket_url
+from duecast.dataset.manifest import HASH_BYTES, Manifest, decode_manifest
 from duecast.model.api import Symlinks
 from duecast.model.errors import Conflict, Invalid
-from duecast.mover.manifest import HASH_BYTES, Manifest, decode_manifest
 from duecast.mover.scheduler import Lock
 from duecast.mover.state_machine.space import Vacancy
 from duecast.mover.storage.copy import DiskCopy

@@ -15,9 +15,11 @@ from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, NamedTuple
 
+from blake3 import blake3
+
+from duecast.dataset.manifest import Manifest
 from duecast.model.chunks import Chunks
 from duecast.model.resources import Space
-from duecast.mover.manifest import Manifest
 from duecast.mover.scheduler import Lock
 from duecast.mover.state_machine.space import NOTHING, Footprint
 from duecast.mover.state_machine.stock import Stored
@@ -53,6 +55,37 @@ class Premises(NamedTuple):
 class Held(NamedTuple):
     in_parts: Chunks = 0
     in_tree: Chunks = 0
+
+
+class _Source:
+    def __init__(self, copy: "HeldChunks", chunk: int) -> None:
+        self._copy, self._chunk, self.size_bytes = copy, chunk, copy.dataset.bytes_in(1 << chunk)
+
+    def read(self, offset: int = 0) -> Iterator[bytes]:
+        for block in self._copy.read(self._chunk):
+            if offset < len(block):
+                yield block[offset:]
+            offset = max(0, offset - len(block))
+
+
+class _Sink:
+    def __init__(self, copy: "HeldChunks", chunk: int) -> None:
+        self._copy, self._chunk, self._data = copy, chunk, bytearray()
+
+    def write(self, data: bytes | memoryview) -> None:
+        self._data += data
+
+    def commit(self) -> None:
+        if blake3(self._data).digest() != self._copy.manifest.hash_of(self._chunk):
+            raise Damaged("it does not match its hash")
+        self._copy.write(self._chunk, 0, memoryview(self._data))
+        self._copy.place(1 << self._chunk)
+
+    def suspend(self) -> int:
+        return 0
+
+    def close(self) -> None:
+        pass
 
 
 class HeldChunks:
@@ -135,6 +168,16 @@ class HeldChunks:
         block_bytes = max(block_bytes, tree.block_bytes if tree else BLOCK_BYTES)
         spare = None if self._held.in_parts >> chunk & 1 else self._spare_for(chunk)
         yield from checked_blocks(chunk, self, spare.read if spare else partial(self._read_block, chunk), block_bytes)
+
+    def source(self, chunk: int) -> _Source:
+        return _Source(self, chunk)
+
+    def sink(self, chunk: int, offset: int = 0) -> _Sink:
+        assert not offset
+        return _Sink(self, chunk)
+
+    def sink_failed(self) -> None:
+        pass
 
     def write(self, chunk: int, offset: int, data: bytes | memoryview) -> None:
         with self._lock:

@@ -17,8 +17,8 @@ from pathlib import Path
 from typing import TYPE_CHECKING
 
 from duecast.config import is_bucket_url
+from duecast.dataset.manifest import Manifest
 from duecast.model.errors import Conflict
-from duecast.mover.manifest import Manifest
 from duecast.mover.storage.files import replace_file
 from duecast.mover.storage.tree import FolderTree, Role, Tree
 

@@ -13,9 +13,9 @@ from typing import NamedTuple
 
 from blake3 import blake3
 
+from duecast.dataset.listing import Entry, Kind, read_entry, read_listing
+from duecast.dataset.manifest import Manifest, slices
 from duecast.model.errors import Invalid
-from duecast.mover.listing import Entry, Kind, read_entry, read_listing
-from duecast.mover.manifest import Manifest, slices
 from duecast.mover.storage.files import read_exactly
 from duecast.mover.storage.interface import Damaged
 

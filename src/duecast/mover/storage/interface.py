@@ -5,9 +5,9 @@ from contextlib import AbstractContextManager
 from pathlib import Path
 from typing import Protocol
 
+from duecast.dataset.manifest import Manifest
 from duecast.model.api import Symlinks
 from duecast.model.chunks import Chunks
-from duecast.mover.manifest import Manifest
 from duecast.mover.state_machine.space import Footprint, Vacancy
 from duecast.mover.state_machine.stock import Stored
 
@@ -25,6 +25,32 @@ class Unreadable(Damaged):
 
 class Overtaken(OSError):
     """The work has lost its point: the dataset was removed, or the chunk is held already. Nothing is wrong."""
+
+
+class Source(Protocol):
+    """Reads one chunk. It is plain data, and works in any process."""
+
+    @property
+    def size_bytes(self) -> int: ...
+
+    def read(self, offset: int = 0) -> Iterator[bytes]:
+        """Yields the chunk from `offset` on. Raises Damaged rather than yield a wrong byte."""
+
+
+class Sink(Protocol):
+    """Writes one chunk. It is plain data until its first `write`, and works in any process."""
+
+    def write(self, data: bytes | memoryview) -> None:
+        """Takes the next bytes, and keeps no reference to them. Raises Damaged if they are wrong."""
+
+    def commit(self) -> None:
+        """Makes the whole chunk durable, or raises."""
+
+    def suspend(self) -> int:
+        """Makes durable what has been verified. Returns the offset at which another sink may go on."""
+
+    def close(self) -> None:
+        """Gives up its open files. Call it in any case."""
 
 
 class Copy(Protocol):
@@ -59,6 +85,15 @@ class Copy(Protocol):
 
     def read(self, chunk: int, block_bytes: int = BLOCK_BYTES) -> Iterator[bytes]:
         """Yields blocks of at least this size. Raises Damaged in place of the last unless the whole chunk is right."""
+
+    def source(self, chunk: int) -> Source:
+        """Never blocks."""
+
+    def sink(self, chunk: int, offset: int = 0) -> Sink:
+        """Looks at two files at most. `offset` is from `Sink.suspend`. Raises Overtaken if that start is void."""
+
+    def sink_failed(self) -> None:
+        """Call when a sink has raised an OSError other than Overtaken. It voids every chunk that is under way."""
 
     def write(self, chunk: int, offset: int, data: bytes | memoryview) -> None:
         """In order, and the last bytes of a chunk only once all of it has matched its hash. It may keep `data`."""

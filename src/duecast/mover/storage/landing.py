@@ -10,8 +10,8 @@ from collections.abc import Callable, Generator, Iterator, Sequence
 from contextlib import closing
 from pathlib import Path
 
-from duecast.mover.listing import Entry, Kind, read_listing
-from duecast.mover.manifest import Manifest
+from duecast.dataset.listing import Entry, Kind, read_listing
+from duecast.dataset.manifest import Manifest
 from duecast.mover.scheduler import give_way, is_abandoned
 from duecast.mover.storage.files import FOLDER, disk_bytes, opened, write_all
 from duecast.mover.storage.interface import BLOCK_BYTES, Damaged, Overtaken

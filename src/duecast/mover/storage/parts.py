@@ -9,8 +9,8 @@ from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import NamedTuple
 
+from duecast.dataset.manifest import Manifest, slices
 from duecast.model.chunks import Chunks, runs, span
-from duecast.mover.manifest import Manifest, slices
 from duecast.mover.state_machine.suspects import Suspects
 from duecast.mover.state_machine.unsynced import UnsyncedChunks
 from duecast.mover.storage.files import FILE, delete_tree, evict, look_up, opened, read_exactly, sync_path, write_all

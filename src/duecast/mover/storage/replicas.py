@@ -13,9 +13,9 @@ from collections.abc import Callable, Collection, Iterator
 from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
+from duecast.dataset.listing import Entry, Kind
+from duecast.dataset.manifest import Manifest
 from duecast.model.errors import Invalid
-from duecast.mover.listing import Entry, Kind
-from duecast.mover.manifest import Manifest
 from duecast.mover.scheduler import give_way
 from duecast.mover.storage.files import FILE, FOLDER, look_up, move_folder, opened
 from duecast.mover.storage.index import Names

@@ -13,11 +13,11 @@ from typing import NamedTuple
 import msgspec
 from blake3 import blake3
 
+from duecast.dataset.listing import MAX_DEPTH, Entry, Kind, kept_mode
+from duecast.dataset.manifest import HASH_BYTES, Manifest
 from duecast.model.api import Symlinks
 from duecast.model.dataset import MAX_SEGMENTS, SEGMENT_BYTES, chunk_bytes_for
 from duecast.model.errors import Conflict, Invalid
-from duecast.mover.listing import MAX_DEPTH, Entry, Kind, kept_mode
-from duecast.mover.manifest import HASH_BYTES, Manifest
 from duecast.mover.scheduler import give_way
 from duecast.mover.storage.files import FILE, FOLDER, descend, opened, sync_filesystem
 from duecast.mover.storage.index import Names

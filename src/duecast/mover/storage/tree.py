@@ -11,11 +11,11 @@ from pathlib import Path
 
 from blake3 import blake3
 
+from duecast.dataset.listing import Entry, Kind, read_entry, read_listing
+from duecast.dataset.manifest import Manifest
 from duecast.model.errors import Invalid
 from duecast.model.resources import Space
-from duecast.mover.listing import Entry, Kind, read_entry, read_listing
-from duecast.mover.manifest import Manifest
-from duecast.mover.scheduler import Lock
+from duecast.mover.scheduler import Lock, give_way
 from duecast.mover.storage.files import FOLDER, descend, disk_bytes, look_up, opened, read_exactly
 from duecast.mover.storage.index import Index, Names, with_folders
 from duecast.mover.storage.interface import BLOCK_BYTES, Damaged
@@ -34,6 +34,7 @@ def walk_listing(listing: Path, manifest: Manifest, top: Names) -> Iterator[tupl
     """Each entry below the top folder, with the folder that it is in."""
     with listing.open("rb") as file:
         for folder, entry in with_folders(itertools.islice(read_listing(file.read, manifest), 1, None)):
+            give_way()
             yield top + folder, entry
 
 

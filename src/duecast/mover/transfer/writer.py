@@ -7,9 +7,9 @@ from typing import NamedTuple
 
 from blake3 import blake3
 
+from duecast.dataset.manifest import decode_manifest
 from duecast.model.chunks import Chunks
 from duecast.model.errors import Invalid
-from duecast.mover.manifest import decode_manifest
 from duecast.mover.state_machine.pulse import Pulse
 from duecast.mover.state_machine.stock import Claim
 from duecast.mover.storage.interface import Copy, Overtaken, Store

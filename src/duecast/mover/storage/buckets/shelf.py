@@ -15,8 +15,8 @@ import msgspec
 from blake3 import blake3
 
 from duecast.config import Cluster, is_bucket_url, split_bucket_url
+from duecast.dataset.manifest import Manifest
 from duecast.model.errors import Invalid
-from duecast.mover.manifest import Manifest
 from duecast.mover.scheduler import Lock
 from duecast.mover.storage.buckets.client import Bucket, read_credentials
 from duecast.mover.storage.buckets.survey import survey

@@ -3,8 +3,8 @@
 from collections.abc import Iterator
 from pathlib import Path
 
+from duecast.dataset.listing import MAX_DEPTH, MAX_NAME_BYTES, Entry, Kind
 from duecast.model.errors import Conflict, Invalid
-from duecast.mover.listing import MAX_DEPTH, MAX_NAME_BYTES, Entry, Kind
 from duecast.mover.storage.buckets.client import Object
 from duecast.mover.storage.buckets.tree import BucketTree, Place
 from duecast.mover.storage.index import Names

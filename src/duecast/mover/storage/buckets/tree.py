@@ -16,9 +16,9 @@ from typing import NamedTuple, TypeVar
 import msgspec
 from blake3 import blake3
 
+from duecast.dataset.listing import Kind
+from duecast.dataset.manifest import Manifest
 from duecast.model.errors import Invalid
-from duecast.mover.listing import Kind
-from duecast.mover.manifest import Manifest
 from duecast.mover.scheduler import BULK_BYTES, give_way
 from duecast.mover.storage.buckets.client import PART_BYTES, Bucket, Object
 from duecast.mover.storage.checking import Read

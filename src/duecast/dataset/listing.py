@@ -9,9 +9,8 @@ from collections.abc import Callable, Iterator
 from enum import IntEnum
 from typing import NamedTuple
 
+from duecast.dataset.manifest import Manifest
 from duecast.model.errors import Invalid
-from duecast.mover.manifest import Manifest
-from duecast.mover.scheduler import give_way
 
 MAX_DEPTH = 256
 MAX_NAME_BYTES = 255
@@ -56,7 +55,6 @@ def read_listing(read: Callable[[int], bytes], manifest: Manifest) -> Iterator[E
     last_names: list[bytes] = []  # for each open folder, the name of its latest child
     segments, pack_bytes, left_bytes = iter(manifest.segments), 0, manifest.listing_bytes
     for number in range(manifest.files):
-        give_way()
         entry = read_entry(read)
         left_bytes -= _HEAD.size + len(entry.name) + len(entry.target)
         if number:
