@@ -130,12 +130,15 @@ class Holding(Struct, frozen=True, array_like=True, gc=False):
     """It was published here, and the chunks that it lacks are in files that have changed or cannot be read."""
 
 
+MoverRole: TypeAlias = Literal["leads", "follows", "away"]
+"""A site's steward leads, and its other movers that are at work follow."""
+
+
 class MoverState(Struct, frozen=True):
     """One of a site's several movers."""
 
     name: Name
-    state: Literal["leads", "follows", "away"]
-    """The site's steward leads, and the others that are at work follow."""
+    state: MoverRole
     received_bytes: Count = 0
     """Since it started."""
 

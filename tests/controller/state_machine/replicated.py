@@ -33,6 +33,8 @@ def replicated_state(core: Core) -> dict[str, object]:
         "datasets": {id_: msgspec.to_builtins(record) for id_, record in catalogue.by_id.items()},
         "pinned": set(sites.pinned),
         "removals": [set(sites[site].removals) for site in names],
+        "rosters": {site: roster.members for site, roster in core._rosters.by_site.items()},
+        "shares": {link: split.shares for link, split in core._pairs._splits.items()},
         "down": set(planner.down),
         "links": [core._capacity.record(link) for link in range(planner.timetable.links)],
         "duties": [{dataset: duty for dataset, duty in duties[site].items() if duty.promises} for site in names],

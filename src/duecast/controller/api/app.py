@@ -35,7 +35,7 @@ audit_log = logging.getLogger("duecast.calls")
 UNDER_WAY = 512
 """Calls of one token at one controller. This is what bounds the queues behind it."""
 MAX_BODY_BYTES = 1 << 19
-MAX_SITE_SESSIONS = 32
+MAX_MOVER_SESSIONS = 32
 """How many WebSockets one site may have open at one controller, those through its neighbours included."""
 
 
@@ -109,15 +109,17 @@ class _Api:
         site = tls.caller(request, "site")
         if site is None or site not in self._controller.cluster.sites:
             raise Denied("only a mover of this cluster may connect here, with its certificate")
-        if self._sessions[site] >= MAX_SITE_SESSIONS:
-            raise Busy(f"site {site} already has {MAX_SITE_SESSIONS} connections to this controller")
-        self._sessions[site] += 1
+        if (mover := request.query.get("mover", site)) not in self._controller.cluster.movers(site):
+            raise Denied(f"this controller's cluster file lists no mover {mover[:64]!r} at {site}")
+        if self._sessions[mover] >= MAX_MOVER_SESSIONS:
+            raise Busy(f"mover {mover} already has {MAX_MOVER_SESSIONS} connections to this controller")
+        self._sessions[mover] += 1
         try:
-            return await self._converse(site, request)
+            return await self._converse(site, mover, request)
         finally:
-            self._sessions[site] -= 1
+            self._sessions[mover] -= 1
 
-    async def _converse(self, site: str, request: web.Request) -> web.StreamResponse:
+    async def _converse(self, site: str, mover: str, request: web.Request) -> web.StreamResponse:
         controller, patient, patched = self._controller, "wait" in request.query, patches.WANTED in request.query
         if not patient and controller.leadership is None:
             controller.standing.turned_away(site)
@@ -129,7 +131,7 @@ class _Api:
             return web.Response(status=400)
         if transport := request.transport:
             try:
-                await controller.sessions.serve(site, socket, transport, patched=patched)
+                await controller.sessions.serve(site, mover, socket, transport, patched=patched)
             finally:
                 tls.abort(transport)  # a closing handshake could wait for ever on a frozen mover
         return socket

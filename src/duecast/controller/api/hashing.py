@@ -17,7 +17,8 @@ from duecast.model.errors import Invalid, NotFound, Unavailable
 from duecast.model.protocol import Verification
 
 T = TypeVar("T")
-MOST_LEADS = 3
+MAX_STEWARDS = 4
+"""How many of a site's movers are asked in turn, if each is replaced before it answers."""
 REPORT_PAUSES_S = tuple(0.01 * 1.5**step for step in range(14))
 """Between looks for a mover's report of what it has published. Nearly six seconds in all."""
 
@@ -72,36 +73,34 @@ async def _as_job(leadership: Leadership, call: Call, work: Callable[[], Awaitab
 async def _ask_site(
     leadership: Leadership, call: Call, site: str, path: str, body: msgspec.Struct | None, answer: type[T]
 ) -> T:
-    """Of several movers the lead is asked. If another takes over meanwhile, that one is."""
-    movers = leadership.cluster.movers(site)
-    if len(movers) == 1:
+    """Of several movers the steward is asked. If another takes over meanwhile, that one is."""
+    if not leadership.cluster.sites[site].movers:
         return await _ask_mover(leadership, site, path, body, answer)
 
-    async def speaker() -> tuple[str, str | None]:
-        return await leadership.scheduler.ask(call.token.name, lambda core, _: core.speaker(site))
+    async def steward() -> tuple[str, str]:
+        return await leadership.scheduler.ask(call.token.name, lambda core, _: core.steward(site))
 
-    for _ in range(MOST_LEADS):
-        lead, boot = await speaker()
-        # One that this controller's file lacks is reached through the first, which passes the call on.
-        asking = asyncio.create_task(leadership.peers.call_mover(lead if lead in movers else site, path, body, answer))
+    for _ in range(MAX_STEWARDS):
+        mover, boot = await steward()
+        asking = asyncio.create_task(leadership.peers.call_mover(mover, path, body, answer))
         try:
             async for _ in _while_there_is_hope(leadership, site, asking):
-                if await speaker() != (lead, boot):
+                if await steward() != (mover, boot):
                     break
             else:
                 return asking.result()
         finally:
             asking.cancel()
-    raise MoverFailed(f"the lead of {site}'s movers keeps changing")
+    raise MoverFailed(f"the steward of {site}'s movers keeps changing")
 
 
 async def _while_there_is_hope(leadership: Leadership, site: str, asking: asyncio.Task[T]) -> AsyncIterator[None]:
-    """Yields at each heartbeat until the call has its outcome. If the lead has failed, a successor is waited for."""
+    """Yields at each heartbeat until the call has its outcome. If the steward has failed, a successor is waited for."""
     settings, heard_s = leadership.cluster.settings, time.monotonic()
     while time.monotonic() - heard_s < 2 * settings.silence_s:
         if asking.done():
             await asyncio.sleep(settings.heartbeat_s)
-        elif (await asyncio.wait((asking,), timeout=settings.heartbeat_s))[1] and site in leadership.movers:
+        elif (await asyncio.wait((asking,), timeout=settings.heartbeat_s))[1] and site in leadership.movers.heard():
             heard_s = time.monotonic()
         if asking.done() and not isinstance(asking.exception(), MoverFailed):
             return

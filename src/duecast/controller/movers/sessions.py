@@ -46,6 +46,7 @@ class _Session:
     """One mover's connection. Its whole queue is one set of orders, since newer orders replace all older ones."""
 
     site: str
+    mover: str
     socket: web.WebSocketResponse
     transport: asyncio.Transport
     patches: Patches | None
@@ -65,7 +66,7 @@ class Sessions:
         self._hang_up_s = timing.hang_up_s(cluster.settings)
         self._all: set[_Session] = set()
         self._leading: dict[str, _Session] = {}
-        """For each site, the session on which it reports to this controller as its leader."""
+        """For each mover, the session on which it reports to this controller as its leader."""
         self._report: Report | None = None
         self._term: Term | None = None
         self._unsent = 0
@@ -73,13 +74,13 @@ class Sessions:
     def __len__(self) -> int:
         return len(self._leading)
 
-    def __contains__(self, site: str) -> bool:
-        return site in self._leading
+    def __contains__(self, mover: str) -> bool:
+        return mover in self._leading
 
     def heard(self) -> set[str]:
         """The sites that have just reported to this leader. A connection that a partition has cut stays open longer."""
         since_s = time.monotonic() - FRESH_BEATS * self._beat_s
-        return {site for site, session in self._leading.items() if session.heard_s > since_s}
+        return {session.site for session in self._leading.values() if session.heard_s > since_s}
 
     def follow(self, report: Report) -> None:
         """Asks every mover for standby inventories."""
@@ -101,7 +102,7 @@ class Sessions:
 
     def send(self, orders: Mapping[str, Orders]) -> None:
         """A mover that is not connected gets its orders when it comes back, in answer to its first inventory."""
-        addressed = [(self._leading[site], each) for site, each in orders.items() if site in self._leading]
+        addressed = [(self._leading[mover], each) for mover, each in orders.items() if mover in self._leading]
         self._unsent = len(addressed) or self._unsent
         for session, each in addressed:
             session.orders = each
@@ -113,33 +114,33 @@ class Sessions:
         while True:
             since_s = looked_s - self._hang_up_s  # by the look before, or a pause of our own would drop them all
             looked_s = time.monotonic()
-            for site, session in self._leading.items():
+            for mover, session in self._leading.items():
                 session.looks_to_beat -= 1
                 if session.heard_s < since_s and not session.transport.is_closing():
-                    log.warning("dropped the connection of %s: it is silent", site, extra={"site": site})
+                    log.warning("dropped the connection of %s: it is silent", mover, extra={"site": session.site})
                     tls.abort(session.transport)
                 elif session.looks_to_beat < 0:
                     session.wake.set()
             await asyncio.sleep(self._beat_s / LOOKS_PER_BEAT)
 
     async def serve(
-        self, site: str, socket: web.WebSocketResponse, transport: asyncio.Transport, *, patched: bool
+        self, site: str, mover: str, socket: web.WebSocketResponse, transport: asyncio.Transport, *, patched: bool
     ) -> None:
-        self._all.add(session := _Session(site, socket, transport, Patches() if patched else None))
+        self._all.add(session := _Session(site, mover, socket, transport, Patches() if patched else None))
         try:
             async with asyncio.TaskGroup() as tasks:
                 speaking = tasks.create_task(self._speak(session))
                 with suppress(TimeoutError, ConnectionError):
                     if complaint := await self._listen(session):
-                        log.warning("dropped the connection of %s: %s", site, complaint, extra={"site": site})
+                        log.warning("dropped the connection of %s: %s", mover, complaint, extra={"site": site})
                 speaking.cancel()
         finally:
             self._all.remove(session)
             if self._is_led(session):
-                del self._leading[site]
+                del self._leading[mover]
 
     def _is_led(self, session: _Session) -> bool:
-        return self._leading.get(session.site) is session
+        return self._leading.get(session.mover) is session
 
     @property
     def _leads(self) -> bool:
@@ -168,6 +169,8 @@ class Sessions:
             return f"that was no inventory ({error})"
         if inventory.site != session.site:
             return f"it spoke for {inventory.site[:64]!r}"
+        if (inventory.mover or inventory.site) != session.mover:
+            return f"it spoke for {inventory.mover[:64]!r}"
         if not self._report or not (session.following if inventory.standby else self._term):
             return "this controller has not asked for that inventory"
         if not inventory.standby:
@@ -178,9 +181,9 @@ class Sessions:
 
     def _adopt(self, session: _Session) -> None:
         """Only once it has spoken: a mover may dial by two ways at once, and drop the second."""
-        if (older := self._leading.get(session.site, session)) is not session:  # from before a restart, or half open
+        if (older := self._leading.get(session.mover, session)) is not session:  # from before a restart, or half open
             tls.abort(older.transport)
-        self._leading[session.site], session.heard_s = session, time.monotonic()
+        self._leading[session.mover], session.heard_s = session, time.monotonic()
 
     async def _speak(self, session: _Session) -> None:
         try:

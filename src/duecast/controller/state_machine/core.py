@@ -3,11 +3,12 @@
 import hashlib
 import sys
 from bisect import bisect_left
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from itertools import accumulate, islice
 from typing import NamedTuple
 
 import msgspec
+from msgspec.structs import replace
 
 from duecast.controller.state_machine.answers import Answers, Ask
 from duecast.controller.state_machine.capacity import Capacity
@@ -15,9 +16,11 @@ from duecast.controller.state_machine.catalogue import Catalogue
 from duecast.controller.state_machine.declaring import Declaring, links_of
 from duecast.controller.state_machine.links import Links
 from duecast.controller.state_machine.order_book import OrderBook
+from duecast.controller.state_machine.pairs import Pairs
 from duecast.controller.state_machine.records import FORMAT, Changes, ClusterRecord, Outbox, RequestRecord, read_format
 from duecast.controller.state_machine.replanning import Replanner
 from duecast.controller.state_machine.requests import Requests, age_rank
+from duecast.controller.state_machine.rosters import Rosters
 from duecast.controller.state_machine.shortages import check_space_to_publish
 from duecast.controller.state_machine.sites import Sites
 from duecast.controller.state_machine.tasks import WAIT, Task, run_inline, steps_inline
@@ -47,6 +50,7 @@ class Output(NamedTuple):
     """Save these first, all or none. None deletes a key."""
     events: list[Event]
     orders: dict[str, Orders]
+    """For each mover."""
     unacknowledged: bool
     """The orders go out, but the answers wait until the next drain is saved too."""
 
@@ -65,6 +69,8 @@ class Core:
         self._capacity = Capacity(planner, self._outbox)
         self._orders = OrderBook(planner, self._sites, self._capacity)
         self._links = Links(planner, self._sites, self._capacity, self._orders, self._outbox)
+        self._rosters = Rosters(topology, settings, self._sites, self._orders, self._outbox)
+        self._pairs = Pairs(planner, self._sites, self._rosters, self._capacity, self._orders, self._outbox)
         self._catalogue = Catalogue(planner, self._sites, self._orders, self._outbox)
         self._unacknowledged = Unacknowledged(planner, self._sites, self._orders, self._outbox)
         self._requests = Requests(
@@ -90,6 +96,8 @@ class Core:
         self._pass_time(now_s)
         self._sites.apply(changes)
         self._capacity.apply(changes, now_s)
+        self._rosters.apply(changes)
+        self._pairs.apply(changes)
         self._unacknowledged.apply(changes)
         self._catalogue.apply(changes)
         self._requests.apply(changes, self._format.round_s if self._format else 0.0)
@@ -108,6 +116,8 @@ class Core:
         self._sites.lead(now_s)
         self._capacity.compare_cluster_file(now_s)
         self._capacity.refresh(now_s)
+        self._rosters.lead(now_s)
+        self._pairs.lead(now_s)
         self._catalogue.lead()
         self._requests.lead(now_s)
         if self._unacknowledged.inherited:  # its first rounds may have passed without orders
@@ -241,9 +251,27 @@ class Core:
 
     def report(self, inventory: Inventory, now_s: float) -> bool:
         """Returns False if the inventory is out of sequence. The mover must then send a full one."""
-        site, planner = self._number.get(inventory.site), self.planner
-        if site is None or not self._sites.can_take(site, inventory, self._catalogue.by_id):
+        site, known = self._number.get(inventory.site), self._catalogue.by_id
+        if site in self._rosters.by_site:
+            if not self._rosters.take(site, inventory, known, now_s):
+                return False
+            self._take_sum(site, inventory, now_s)
+        elif site is not None and not inventory.mover and self._sites.can_take(site, inventory, known):
+            self._take(site, inventory, self._pairs.measurements(site, inventory, now_s), now_s)
+        else:
             return False
+        return True
+
+    def _take_sum(self, site: int, inventory: Inventory, now_s: float) -> None:
+        """Takes what a site's several movers have reported, now that one of them has sent this."""
+        self._pairs.follow_rosters(now_s)
+        is_member = (inventory.mover or inventory.site) in self._rosters.by_site[site].members
+        if is_member and (total := self._rosters.sum_up(site, standby=inventory.standby)):
+            measured_bps = self._pairs.measurements(site, inventory, now_s)
+            self._take(site, replace(total, clock_s=inventory.clock_s), measured_bps, now_s)
+
+    def _take(self, site: int, inventory: Inventory, measured_bps: Mapping[str, int], now_s: float) -> None:
+        planner = self.planner
         is_first = not self._sites[site].has_reported
         was_down, removals = self._sites.was_away(site), set(self._sites[site].removals)
         change = self._sites.take(site, inventory, self._catalogue.by_id, now_s)
@@ -252,7 +280,7 @@ class Core:
                 self._orders.pin(self._catalogue.by_id[dataset].dataset, [site])
         if inventory.standby:
             planner.disks.settle()
-            return True
+            return
         for dataset, (chunks, loss) in change.lost.items():
             self._losses.chunks_lost(self._requests.active[dataset], site, chunks, loss)
         self._requests.decide_inherited(now_s)
@@ -267,18 +295,18 @@ class Core:
             self._orders.renew(site, at_once=True)
         elif inventory.troubles:
             self._orders.renew(site)  # they confirm them
-        remeasured = self._capacity.measure_at(site, None if was_down else inventory.measured_bps, now_s)
+        remeasured = self._capacity.measure_at(site, None if was_down else measured_bps, now_s)
         self._links.changed(remeasured, now_s)
         self._losses.links_failed(remeasured)
         self._sites.note_dead_links([link for link in remeasured if self._capacity.record(link).measured_bps == 0])
         may_explain = change.failed and bool(self._warnings.troubled)
         if was_down or change.lost or change.regained or may_explain or remeasured:
             self._replanner.note_fault(change.lost)
-        return True
 
     def tick(self, now_s: float, delay_s: float = 0.0) -> None:
         """`delay_s` is how long it may take until users hear what is decided now."""
         self.planner.advance(now_s)
+        self._rosters.remove_silent(now_s)
         if silent := self._sites.find_silent(now_s):
             self._losses.links_failed(link for site in silent for link in self.planner.backbone.links_at(site))
             self._replanner.note_fault()
@@ -317,8 +345,9 @@ class Core:
         for promise in self.planner.changed:
             self._requests.publish_plan(promise)
         self.planner.changed.clear()
-        orders = self._orders.issue(now_s)
-        marked = self._unacknowledged.mark(orders)
+        self._pairs.update(now_s)
+        issued = self._orders.issue(now_s)
+        marked, orders = self._unacknowledged.mark(issued), self._pairs.derive(issued)
         output = Output(self._outbox.drain_changes(), self._outbox.drain_events(), orders, bool(marked))
         for request in marked:  # for the next drain, which is saved only after these orders have been sent
             self._unacknowledged.acknowledge(request)
@@ -370,13 +399,15 @@ class Core:
         """Those of every tenant, in order of their ids."""
         return [self._catalogue.view(record, tenant) for record in self._catalogue.page(after, limit)]
 
-    def speaker(self, site: str) -> tuple[str, str | None]:
-        """The mover that last reported for a site, and its boot."""
-        state = self._sites[self.planner.backbone.site[site]]
-        return next((mover.name for mover in state.movers if mover.state == "leads"), site), state.boot
+    def steward(self, site: str) -> tuple[str, str]:
+        """The one of a site's several movers that publishes and verifies, and its boot."""
+        roster = self._rosters.by_site[self._number[site]]
+        latest = roster.reports[roster.members[0]].latest
+        return roster.members[0], latest.boot if latest else ""
 
     def status(self, now_s: float) -> api.Status:
         planner, troubled = self.planner, self._warnings.troubled.values()
+        sites = enumerate(self._topology.sites)
         will_miss = sum(record.alert == "will_miss" for record in troubled)
         return api.Status(
             now=as_datetime(now_s),
@@ -387,7 +418,9 @@ class Core:
             active=len(planner.promises),
             at_risk=len(troubled) - will_miss,
             will_miss=will_miss,
-            sites=tuple(self._sites.view(number, site) for number, site in enumerate(self._topology.sites)),
+            sites=tuple(
+                self._sites.view(n, site, self._rosters.view(n)) for n, site in enumerate(self._topology.sites)
+            ),
             links=tuple(self._links.view(link, now_s) for link in range(planner.timetable.links)),
         )
 

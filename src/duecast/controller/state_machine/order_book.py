@@ -139,6 +139,11 @@ class OrderBook:
     def has_duty(self, site: int, dataset: str) -> bool:
         return dataset in self._duties[site]
 
+    def dataset_at(self, site: int, dataset: str) -> Dataset | None:
+        """None unless the site has a duty for it."""
+        duty = self._duties[site].get(dataset)
+        return duty.dataset if duty else None
+
     def stop_withholding(self, request: str) -> None:
         for site in self._sites_of.get(self.withheld.pop(request, ""), ()):
             self.renew(site, at_once=True)
@@ -173,12 +178,12 @@ class OrderBook:
         pulls, serves, readers = [], {}, {}
         barred = removals.union(self.withheld.values())  # an old replica goes first, and only then may a new one arrive
         for link in backbone.links_into[site]:
-            neighbour, fetches = backbone.ends[link][0], self._fetches_on(link)
+            neighbour, fetches = backbone.ends[link][0], self.fetches_on(link)
             if barred:
                 fetches = tuple(fetch for fetch in fetches if fetch.dataset not in barred)
             pulls.append(Pull(neighbour, rates[link], self._capacity.probe_bps(link, now_s), fetches))
             back = backbone.reverse(link)
-            self._granted[back] = {fetch.dataset for fetch in self._fetches_on(back)}
+            self._granted[back] = {fetch.dataset for fetch in self.fetches_on(back)}
             serves[neighbour], readers[neighbour] = rates[back], tuple(sorted(self._granted[back]))
         duties = tuple(self._duties[site].values())
         if removals:
@@ -186,13 +191,13 @@ class OrderBook:
         if self.withheld:
             duties = tuple(map(self._without_withheld, duties))
         stamp = backbone.names[site], self.term, self._version, now_s
-        told = self._sites.troubles_told(site)
+        told = self._sites.troubles_told(backbone.names[site])
         return Orders(*stamp, tuple(pulls), serves, duties, tuple(sorted(removals)), self._planned_s, told, readers)
 
     def _without_withheld(self, duty: Duty) -> Duty:
         return Duty(duty.dataset, tuple(each for each in duty.promises if each[0] not in self.withheld))
 
-    def _fetches_on(self, link: int) -> tuple[Fetch, ...]:
+    def fetches_on(self, link: int) -> tuple[Fetch, ...]:
         if link not in self._fetches:
             duties = self._duties[self._backbone.heads[link]]
             fetches = _merged(self._booked[link].values())

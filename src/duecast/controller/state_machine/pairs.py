@@ -90,12 +90,15 @@ class Pairs:
 
     # Dividing the links.
 
-    def update(self, now_s: float) -> None:
-        """Call before orders are issued."""
+    def follow_rosters(self, now_s: float) -> None:
         for link in sorted({link for site in self._rosters.changed for link in self._backbone.links_at(site)}):
             self._splits[link].dead.clear()
             self._divide(link, now_s)
         self._rosters.changed.clear()
+
+    def update(self, now_s: float) -> None:
+        """Call before orders are issued."""
+        self.follow_rosters(now_s)
         for link in sorted(self._unsettled):
             split, ends = self._splits[link], (self._backbone.tails[link], self._backbone.heads[link])
             if all(self._obeying(site) >= split.stamp for site in ends):
@@ -239,7 +242,9 @@ class Pairs:
         plain = tuple(Duty(duty.dataset) if duty.promises else duty for duty in orders.duties)
         for mover in *roster.members, *roster.joining:
             own = self._with_pairs(site, mover, orders)
-            own = replace(own, incarnation=roster.reports[mover].incarnation, troubles_told=self._sites.troubles_told(mover))
+            own = replace(
+                own, incarnation=roster.reports[mover].incarnation, troubles_told=self._sites.troubles_told(mover)
+            )
             is_steward = roster.site.relay or mover == roster.members[0]
             yield mover, own if is_steward else replace(own, duties=plain, removals=(), steward=False)
 
@@ -255,7 +260,10 @@ class Pairs:
             fetches, shards = pull.fetches, None
             if site in self._rosters.by_site:
                 owned = inward.receiving.get(mover, 0)
-                fetches, shards = tuple(self._own_fetches(site, owned, fetches)), owned.to_bytes(SHARD_SET_BYTES, "little")
+                fetches, shards = (
+                    tuple(self._own_fetches(site, owned, fetches)),
+                    owned.to_bytes(SHARD_SET_BYTES, "little"),
+                )
             for peer in self._listed(self._backbone.tails[link]):
                 if part := inward.part((peer, mover)):
                     pulls.append(Pull(peer, _scaled(pull.rates, part), int(pull.probe_bps * part), fetches, shards))

@@ -42,6 +42,8 @@ Table = Literal[
     "dataset",
     "request",
     "plan",
+    "roster",
+    "shares",
     "link",
     "site",
     "event",

@@ -10,13 +10,13 @@ Each of them has a session of its own, and none knows of the others. The leader 
 
 The roster is never empty. When all are silent it stands, and the site is down like one whose only mover is silent.
 
-The first member is the *steward*. The movers of a relay each have a store of their own, so the site holds what any member
-holds, and a member that leaves is lost chunks. At any other site they share a store, in which only the steward lands and
-deletes, and the site holds what the steward reports. `Sites` is given the sum as if a single mover had sent it.
+The movers of a relay each have a store of their own, so the site holds what any member holds, and a member that leaves
+is lost chunks. At any other site they share a store, in which only the first member, the *steward*, lands and deletes,
+and the site holds what the steward reports. `Sites` is given the sum as if a single mover had sent it.
 """
 
 import math
-from collections.abc import Iterator, Mapping
+from collections.abc import Mapping
 from dataclasses import dataclass, field
 from functools import reduce
 
@@ -27,7 +27,7 @@ from duecast.controller.state_machine.order_book import OrderBook
 from duecast.controller.state_machine.records import Changes, DatasetRecord, Outbox, saved_in
 from duecast.controller.state_machine.sites import MAX_UNKNOWN, Sites
 from duecast.model.chunks import Chunks, from_runs, runs
-from duecast.model.orders import Holding, Inventory, MoverState, incarnation
+from duecast.model.orders import Holding, Inventory, MoverRole, MoverState, incarnation
 from duecast.model.resources import Space, Speeds
 from duecast.model.settings import Settings
 from duecast.model.topology import Site, Topology
@@ -147,16 +147,6 @@ class Roster:
             standby=standby,
         )
 
-    def view(self) -> tuple[MoverState, ...]:
-        return tuple(
-            MoverState(
-                mover,
-                "away" if mover not in self.members or not each.latest else "leads" if mover == self.members[0] else "follows",
-                each.latest.received_bytes if each.latest else 0,
-            )
-            for mover, each in self.reports.items()
-        )
-
 
 def _sum(holdings: list[Holding]) -> Holding:
     if len(holdings) == 1:
@@ -239,8 +229,8 @@ class Rosters:
             del roster.joining[mover]
             self._seat(site, (*roster.members, mover))
 
-    def remove_silent(self, now_s: float) -> Iterator[int]:
-        """Yields each site that has lost a member. Silence counts only while another of the site's movers is heard."""
+    def remove_silent(self, now_s: float) -> None:
+        """Silence counts only while another of the site's movers is heard."""
         passed_s, self._checked_s = now_s - self._checked_s, now_s
         for site, roster in self.by_site.items():
             if passed_s > self._away_s / 2:  # this controller was paused, and their reports may be waiting to be read
@@ -248,10 +238,8 @@ class Rosters:
                     each.heard_s = min(now_s, each.heard_s + passed_s)
             since_s = max(roster.reports[mover].heard_s for mover in roster.members) - self._away_s
             roster.joining = {m: stamp for m, stamp in roster.joining.items() if roster.reports[m].heard_s >= since_s}
-            if silent := [mover for mover in roster.members if roster.reports[mover].heard_s < since_s]:
-                for mover in silent:
-                    self._remove(site, mover, now_s)
-                yield site
+            for mover in [mover for mover in roster.members if roster.reports[mover].heard_s < since_s]:
+                self._remove(site, mover, now_s)
 
     def _remove(self, site: int, mover: str, now_s: float) -> None:
         roster = self.by_site[site]
@@ -273,3 +261,13 @@ class Rosters:
         if standby and self._sites[site].has_reported:
             return None
         return roster.sum_up(f"{self._orders.term}/{roster.departures}", standby=standby)
+
+    def view(self, site: int) -> tuple[MoverState, ...]:
+        if (roster := self.by_site.get(site)) is None:
+            return ()
+        states: dict[str, MoverRole] = {m: "follows" for m in roster.members if roster.reports[m].has_reported}
+        states[roster.members[0]] = "leads"
+        return tuple(
+            MoverState(mover, states.get(mover, "away"), each.latest.received_bytes if each.latest else 0)
+            for mover, each in roster.reports.items()
+        )

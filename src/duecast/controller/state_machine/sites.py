@@ -73,7 +73,6 @@ class SiteState:
     obeying: tuple[int, int] = (0, 0)
     first_obeyed: tuple[int, int] = (0, 0)
     """The orders that it obeyed when it first reported to this leader, which are the last of any earlier leader."""
-    movers: tuple[MoverState, ...] = ()
     datasets: set[str] = field(default_factory=set)
     loose: dict[str, Chunks] = field(default_factory=dict)
     """What it holds that nothing pins. It may be deleting those at this moment, so no plan may rely on them."""
@@ -252,7 +251,7 @@ class Sites:
             self._outbox.save("site", inventory.site, None)
             self._outbox.tell(now_s, "site_up", f"site {inventory.site} is back", site=inventory.site)
         if inventory.troubles:
-            self._tell_troubles(site, inventory, now_s)
+            self.tell_troubles(inventory, now_s)
 
     def _reported(
         self, state: SiteState, inventory: Inventory, known: Mapping[str, DatasetRecord], loose: list[str]
@@ -311,23 +310,24 @@ class Sites:
             return MoverRestarted(name)
         return SourceChanged(name) if dataset in state.changed_originals else ChunksLost(name)
 
-    def _tell_troubles(self, site: int, inventory: Inventory, now_s: float) -> None:
+    def tell_troubles(self, inventory: Inventory, now_s: float) -> None:
+        mover = inventory.mover or inventory.site
         troubles, boot, first = (
             inventory.troubles[:MOST_TROUBLES],
             inventory.boot[:LONGEST_BOOT],
             inventory.first_trouble,
         )
         if first is not None:
-            told_boot, told = self.troubles_told(site)
+            told_boot, told = self.troubles_told(mover)
             troubles, told = troubles[max(0, told - first) if boot == told_boot else 0 :], first + len(troubles)
             if troubles:
-                self._troubles[inventory.site] = record = TroublesRecord(boot, told)
-                self._outbox.save("troubles", inventory.site, record)
+                self._troubles[mover] = record = TroublesRecord(boot, told)
+                self._outbox.save("troubles", mover, record)
         for trouble in troubles:
             self._outbox.tell(now_s, "site_trouble", trouble[:500], site=inventory.site)
 
-    def troubles_told(self, site: int) -> tuple[str, int]:
-        record = self._troubles.get(self._names[site], TroublesRecord())
+    def troubles_told(self, mover: str) -> tuple[str, int]:
+        record = self._troubles.get(mover, TroublesRecord())
         return record.boot, record.told
 
     def _hold(self, site: int, record: DatasetRecord, holding: Holding) -> Chunks:
@@ -411,8 +411,7 @@ class Sites:
         self._outbox.save("site", self._names[site], DownRecord(now_s))
         self._outbox.tell(now_s, "site_down", f"site {self._names[site]} is down", site=self._names[site])
 
-    def view(self, number: int, site: Site) -> SiteView:
+    def view(self, number: int, site: Site, movers: tuple[MoverState, ...]) -> SiteView:
         state, up = self._states[number], number not in self._planner.down
-        movers = state.movers if up else ()
         place, speeds = (site.name, site.relay, site.lat, site.lon, site.groups), self._planner.site_time.speeds[number]
-        return SiteView(*place, up, state.free_bytes, state.clock_offset_s, movers, speeds)
+        return SiteView(*place, up, state.free_bytes, state.clock_offset_s, movers if up else (), speeds)

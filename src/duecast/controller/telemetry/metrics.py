@@ -135,8 +135,8 @@ class Snapshot(Collector):
             yield _gauges(name, meaning, ["site"], [((site.name,), getattr(site, field)) for site in status.sites])
         movers = [((site.name, mover.name), mover) for site in status.sites for mover in site.movers]
         for name, meaning, values in (
-            ("mover_up", "1 while it is in its site's crew.", [(key, m.state != "away") for key, m in movers]),
-            ("mover_leads", "1 while it leads its site's crew.", [(key, m.state == "leads") for key, m in movers]),
+            ("mover_up", "1 while it is at work.", [(key, m.state != "away") for key, m in movers]),
+            ("mover_leads", "1 while it is its site's steward.", [(key, m.state == "leads") for key, m in movers]),
         ):
             yield _gauges(name, meaning, ["site", "mover"], values)
         received = CounterMetricFamily("duecast_mover_received_bytes", "Its payload.", labels=["site", "mover"])
