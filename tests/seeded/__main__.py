@@ -14,7 +14,7 @@ def main() -> bool:
     parser.add_argument("--seeds", type=int, default=1000, help="how many to run")
     parser.add_argument("--first", type=int, default=0, help="the first of them")
     parser.add_argument("--jobs", type=int, default=os.cpu_count())
-    parser.add_argument("--fault", help="only this kind, as named in faults.py, or `storage` for all that files suffer")
+    parser.add_argument("--fault", help="only this kind, as named in faults.py, or `storage`, or `machines`")
     options = parser.parse_args()
     if options.seed is not None:
         outcome = run_trial(options.seed, options.fault)

@@ -304,12 +304,12 @@ class Checker:
 
     # Promise 4: within the declared capacity.
 
-    def adopted(self, orders: Orders) -> None:
-        if before := self._orders.get(orders.site):
+    def adopted(self, mover: str, orders: Orders) -> None:
+        if before := self._orders.get(mover):
             newer = (orders.term, orders.version) > (before.term, before.version)
             self.require(newer, "old orders are ignored", f"{orders.site} went back to {orders.term, orders.version}")
-        self._orders[orders.site] = orders
-        self._told[orders.site] |= (requests := _requests(orders))
+        self._orders[mover] = orders
+        self._told[mover] |= (requests := _requests(orders))
         self._ordered |= requests
         self.require(self._refused.isdisjoint(requests), "a refused request has moved nothing", orders.site)
 

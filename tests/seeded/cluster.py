@@ -9,9 +9,9 @@ from tests.seeded.world import World
 
 
 class Cluster:
-    def __init__(self, world: World) -> None:
-        self.world, self.checker, self.ledger = world, Checker(world), Ledger()
-        self.wires = {(a, b): Wire(bps) for a, links in world.neighbours.items() for b, bps in links.items()}
+    def __init__(self, world: World, checker: Checker | None = None) -> None:
+        self.world, self.checker, self.ledger = world, checker or Checker(world), Ledger()
+        self.wires = {(a, b): Wire(bps) for a, site in world.site_of.items() for b, bps in world.peers[site].items()}
         self.movers: dict[str, Mover] = {}
         for site in world.neighbours:
             small_bytes = world.settings.chunk_bytes * world.rng.randint(20, 300)
@@ -20,9 +20,12 @@ class Cluster:
         self.elect()
 
     def boot(self, site: str, disk: Disk) -> None:
-        for neighbour in self.world.neighbours[site]:
+        for neighbour in self.world.peers[self.world.site_of[site]]:
             self.wires[site, neighbour].pacer = Pacer()
-        self.movers[site] = Mover(self.world, self.checker, site, disk, self.wires)
+        self.movers[site] = self.kind_of(site)(self.world, self.checker, site, disk, self.wires)
+
+    def kind_of(self, mover: str) -> type[Mover]:
+        return Mover
 
     def elect(self) -> None:
         """The standby takes over. If the next one has not started yet, a controller starts cold."""

@@ -222,20 +222,20 @@ class Controller(Process):
         due, self._held = (self._held, replies) if output.unacknowledged else (self._held + replies, [])
         for release in due:
             release()
-        for orders in output.orders.values():
-            self.do(partial(self._send, orders))
+        for mover, orders in output.orders.items():
+            self.do(partial(self._send, mover, orders))
         self._committing = self._touched or output.unacknowledged
         if self._committing:
             self.after(0.0 if self._replies or output.unacknowledged else GATHER_S, self._commit)
 
-    def _send(self, orders: Orders) -> None:
+    def _send(self, mover: str, orders: Orders) -> None:
         """Even after it was deposed: a leader may freeze between looking at its lease and sending."""
         if self.world.bookings_only:
             pulls = (
                 replace(pull, fetches=tuple(each for each in pull.fetches if each.booked)) for pull in orders.pulls
             )
             orders = replace(orders, pulls=tuple(pulls))
-        if end := self.lines.get(orders.site):
+        if end := self.lines.get(mover):
             self.tamper(partial(end.send, replace(orders, clock_s=self.world.date_s)))
             self._reach("between orders")
 

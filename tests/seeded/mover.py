@@ -58,7 +58,7 @@ class Mover(Process):
         self.checker, self.disk, self._wires = checker, disk, wires
         self._clock_offset_s = world.rng.uniform(0, 10**5)
         boot = f"{world.rng.getrandbits(64):x}"
-        self.core = MoverCore(name, boot, world.neighbours[name], world.settings, self.clock_s)
+        self.core = MoverCore(site := world.site_of[name], boot, world.peers[site], world.settings, self.clock_s, name)
         self._inlets: dict[str, End] = {}
         self._senders: dict[str, Sender] = {}
         self._parts: dict[str, Parts] = {}
@@ -153,7 +153,7 @@ class Mover(Process):
             self.core.hear_clock(message, self.clock_s)
             self.checker.heard_leader(self.name, self._connected_s)
         elif self.core.adopt(message, self.clock_s):
-            self.checker.adopted(message)
+            self.checker.adopted(self.name, message)
             self.after(self.disk.write_s, partial(setattr, self.disk, "orders", message))
             self._act()
 

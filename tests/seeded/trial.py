@@ -16,6 +16,7 @@ from duecast.model.settings import Settings
 from duecast.model.topology import Link, Site, Topology
 from tests.seeded.cluster import Cluster
 from tests.seeded.faults import Faults
+from tests.seeded.machines import MACHINES, MachineFaults, MachinesCluster, with_more_movers
 from tests.seeded.mover import ROOMY_BYTES
 from tests.seeded.outages import SETTLING_S
 from tests.seeded.users import Users
@@ -47,7 +48,8 @@ def run_trial(seed: int, only_fault: str | None = None) -> Outcome:
     slot_s = rng.choice((10.0, 10.0, 20.0))
     chunk_bytes = int(RATE_BPS / 8 * slot_s / CHUNKS_PER_SLOT)
     settings = Settings(slot_s=slot_s, chunk_bytes=chunk_bytes, horizon_slots=12, ahead_slots=rng.choice((2, 12)))
-    world = World(rng, _backbone(rng), settings)
+    topology = _backbone(rng)
+    world = World(rng, with_more_movers(topology, rng) if _has_machines(only_fault) else topology, settings)
     world.bookings_only = rng.random() < 0.3
     world.tell("backbone", " ".join(f"{k.a}-{k.b}:{k.rate_bps // RATE_BPS}" for k in world.topology.links))
     try:
@@ -71,6 +73,10 @@ def run_trials(seeds: range, jobs: int, only_fault: str | None = None) -> tuple[
     return failures, counts
 
 
+def _has_machines(only_fault: str | None) -> bool:
+    return MACHINES in (only_fault or "").split()
+
+
 def _backbone(rng: Random) -> Topology:
     names = "abcdef"[: rng.randint(3, 6)]
     pairs = {(rng.choice(names[:index]), name) for index, name in enumerate(names) if index}
@@ -83,9 +89,9 @@ def _backbone(rng: Random) -> Topology:
 
 class _Trial:
     def __init__(self, world: World, only_fault: str | None) -> None:
-        self._world, self._cluster = world, Cluster(world)
+        self._world, self._cluster = world, (MachinesCluster if _has_machines(only_fault) else Cluster)(world)
         self._checker, self._users = self._cluster.checker, Users(self._cluster)
-        self._faults = Faults(self._cluster, self._users, only_fault)
+        self._faults = (MachineFaults if _has_machines(only_fault) else Faults)(self._cluster, self._users, only_fault)
 
     def run(self) -> None:
         world, storm_s = self._world, STORM_SLOTS * self._world.settings.slot_s
@@ -131,6 +137,7 @@ class _Trial:
         if status.active:
             yield from (f"{view.id} is not complete" for view in self._requests() if view.state == "active")
         yield from (f"site {site.name} is thought to be down" for site in status.sites if not site.up)
+        yield from (f"{each.name} is away" for site in status.sites for each in site.movers if each.state == "away")
         for link in status.links:
             if link.declared_bps != link.nominal_bps or not link.confirmed:
                 yield f"{link} has not recovered"
@@ -148,7 +155,7 @@ class _Trial:
                 checker.require(checker.promises[view.id].cancelled or not cancelled, "only users cancel", view.id)
                 checker.shown(view)
         for shown in core.datasets():
-            disks = {site: mover.disk.stored.get(shown.dataset.id) for site, mover in self._cluster.movers.items()}
+            disks = {site: self._cluster.movers[site].disk.stored.get(shown.dataset.id) for site in self._world.peers}
             replicas = tuple(
                 site for site, stored in disks.items() if stored and stored.landed and site != shown.source
             )

@@ -2,7 +2,7 @@
 
 import heapq
 import itertools
-from collections import Counter, deque
+from collections import Counter, defaultdict, deque
 from collections.abc import Callable
 from random import Random
 from typing import Any, TypeAlias
@@ -23,6 +23,9 @@ RETRANSMIT_S = 0.3
 class World:
     def __init__(self, rng: Random, topology: Topology, settings: Settings) -> None:
         self.rng, self.topology, self.settings, self.neighbours = rng, topology, settings, topology.neighbours()
+        self.site_of = {mover: site.name for site in topology.sites for mover in site.movers}
+        self.peers = {site: topology.peers(site) for site in self.neighbours}
+        self.cut_off_until_s: defaultdict[str, float] = defaultdict(float)
         self.now_s = 0.0
         self.bookings_only = False
         """Movers are told of no work ahead, so that idle links cannot hide a bad plan."""
@@ -35,7 +38,7 @@ class World:
         """The controller that follows the leader, if any does."""
         self.blocked: Counter[Path] = Counter()
         self.delay_s: dict[Path, float] = {}
-        for a, b in itertools.combinations([CONTROL, *self.neighbours], 2):
+        for a, b in itertools.combinations([CONTROL, *self.site_of], 2):
             self.delay_s[a, b] = self.delay_s[b, a] = rng.uniform(0.001, 0.03)
         self._agenda: list[tuple[float, int, Action]] = []
         self._serials = itertools.count()

@@ -30,7 +30,7 @@ async def _run(cluster: Cluster, name: str, record: Record, session: ClientSessi
     site = cluster.site_of(name)
     core = MoverCore(site, uuid.uuid4().hex, cluster.topology.peers(site), cluster.settings, time.monotonic(), name)
     threads = Threads(core.turns)
-    with open_site(cluster, site) as store:
+    with open_site(cluster, name) as store:
         try:
             async with asyncio.TaskGroup() as tasks:
                 await Mover(cluster, Keeper(core, store, record, threads, tasks), Dialer(cluster, name, session)).run()

@@ -14,6 +14,7 @@ from duecast.mover.server import Server
 from duecast.mover.state_machine.instructions import Free, HangUp, Instruction, Land, LastCall, Reoffer, Scheduled, Send
 from duecast.mover.storage.calibration import calibrate
 from duecast.mover.storage.keeper import Keeper, on
+from duecast.mover.storage.news import News
 from duecast.mover.storage.scrubber import scrub
 from duecast.mover.transfer.dialer import Dialer
 from duecast.mover.transfer.inbox import Inbox
@@ -54,6 +55,9 @@ class Mover:
             keeper.spawn(job())
         if self._cluster.sites[self._core.site].s3:
             keeper.spawn(keeper.watch_buckets())
+        if self._cluster.shares_store(site := self._core.site):
+            news = News(keeper, self._cluster.store_of(site) / "news", self._cluster.movers(site))
+            keeper.spawn(news.run())
         self._start_site_jobs()
         while await self._due.wait():
             self._due.clear()
@@ -145,6 +149,8 @@ class Mover:
     async def _recheck(self) -> None:
         while True:
             await asyncio.sleep(self._core.settings.slot_s)
+            if self._core.orders and not self._core.is_steward:
+                continue
             duties = self._core.orders.duties if self._core.orders else ()
             await self._keeper.look_over({duty.dataset.id for duty in duties})
 

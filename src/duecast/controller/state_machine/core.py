@@ -407,7 +407,6 @@ class Core:
 
     def status(self, now_s: float) -> api.Status:
         planner, troubled = self.planner, self._warnings.troubled.values()
-        sites = enumerate(self._topology.sites)
         will_miss = sum(record.alert == "will_miss" for record in troubled)
         return api.Status(
             now=as_datetime(now_s),

@@ -269,8 +269,10 @@ class Pairs:
                     pulls.append(Pull(peer, _scaled(pull.rates, part), int(pull.probe_bps * part), fetches, shards))
                 else:
                     pulls.append(Pull(peer, CLOSED, 0, ()))
-                serves[peer] = _scaled(orders.serves[pull.neighbour], outward.part((mover, peer)))
-                readers[peer] = datasets if (mover, peer) in outward.weights else ()
+                rates = orders.serves[pull.neighbour]
+                # A peer that is not named is served nothing, but may carry a detour to the controllers.
+                if (mover, peer) in outward.weights or not all(rate_bps for _, rate_bps in rates):
+                    serves[peer], readers[peer] = _scaled(rates, outward.part((mover, peer))), datasets
         return replace(orders, pulls=tuple(pulls), serves=serves, readers=readers)
 
     def _own_fetches(self, site: int, shards: Shards, fetches: tuple[Fetch, ...]) -> Iterator[Fetch]:

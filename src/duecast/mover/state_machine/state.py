@@ -164,7 +164,7 @@ class MoverCore:
         """Nothing just after a freeze, since news of a lower rate may be waiting to be read."""
         if self.intake.pulse.paused_since(now_s - self.timing.tick_s, now_s):
             return 0
-        if not (self.orders and self.orders.serves):
+        if not (self.orders and (self.orders.serves or self.orders.incarnation)):
             return self.nominal_bps[neighbour]
         return rate_at(self.orders.serves.get(neighbour, CLOSED), self.leader_s(now_s))
 

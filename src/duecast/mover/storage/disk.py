@@ -106,8 +106,9 @@ def roots_of(cluster: Cluster, site: str) -> list[Path]:
     return [cluster.resolve(root) for root in cluster.sites[site].roots if not is_bucket_url(root)]
 
 
-def open_site(cluster: Cluster, site: str) -> AbstractContextManager["DiskStore"]:
-    return open_store(cluster.resolve(cluster.sites[site].store), roots_of(cluster, site), buckets_of(cluster, site))
+def open_site(cluster: Cluster, mover: str) -> AbstractContextManager["DiskStore"]:
+    site = cluster.site_of(mover)
+    return open_store(cluster.store_of(mover), roots_of(cluster, site), buckets_of(cluster, site))
 
 
 class DiskStore:
@@ -152,6 +153,12 @@ class DiskStore:
                 except OSError as error:
                     self._notices.append(f"cannot read dataset {dataset[:12]}, and will try again: {error}")
         return copies, [self._notices.popleft() for _ in range(len(self._notices))]
+
+    def dataset_ids(self) -> list[str]:
+        return [folder.name for folder in (self._folder / "datasets").iterdir()]
+
+    def reload(self, dataset: str) -> DiskCopy | None:
+        return self._copies.get(dataset)
 
     def _load_copy(self, dataset: str, manifest: Manifest | None = None) -> DiskCopy | None:
         """Returns None if the folder is of no use, and has been discarded. Only proof of that will do."""

@@ -126,6 +126,12 @@ class Store(Protocol):
     def recover_more(self) -> tuple[list[Copy], list[str]]:
         """What could not be read at the start and now can, and a sentence for each piece of news for the operator."""
 
+    def dataset_ids(self) -> list[str]:
+        """All that are in the store now, whichever of the site's movers has put them there."""
+
+    def reload(self, dataset: str) -> Copy | None:
+        """Reads afresh what the store has of it, since another mover may have changed that. None if it has nothing."""
+
     def create(self, manifest: Manifest) -> Copy:
         """Returns the copy that it has already, if any."""
 

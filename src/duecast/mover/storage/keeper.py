@@ -234,7 +234,9 @@ class Keeper:
         self.core.space.counted(await on(self.threads.read, self.store.vacancy), growth)
 
     async def land(self, dataset: str) -> None:
-        copy = self.copies[dataset]
+        if (copy := self.copies.get(dataset)) is None:
+            self.core.landing_ended(dataset, time.monotonic(), sure=False)
+            return
         (description, _, was_landed, was_kept), sure, took_s = copy.stored, False, 0.0
 
         def work() -> None:
@@ -265,6 +267,13 @@ class Keeper:
         if not self._removing:
             self._removing = True
             self.spawn(self._remove_all())
+
+    def forget(self, dataset: str) -> None:
+        """Another of the site's movers has deleted it from the store that they share."""
+        del self.copies[dataset]
+        self.core.space.forget(dataset)
+        self.core.gone(dataset)
+        self.changed(dataset)
 
     def hasten_removal(self, dataset: str) -> None:
         """If the dataset waits to be removed, that is queued now, ahead of any write that follows."""

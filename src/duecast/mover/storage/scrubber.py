@@ -17,6 +17,8 @@ async def scrub(keeper: Keeper, period_s: float) -> None:
     slot_s, turns, owed_bytes = keeper.core.settings.slot_s, _turns(keeper), 0.0
     while True:
         await asyncio.sleep(slot_s)
+        if keeper.core.orders and not keeper.core.is_steward:
+            continue
         until_s = time.monotonic() + BUSY_SHARE * slot_s
         kept_bytes = sum(copy.stored.dataset.size_bytes for copy in keeper.copies.values() if copy.stored.kept)
         owed_bytes = min(owed_bytes + kept_bytes * slot_s / period_s, kept_bytes)
