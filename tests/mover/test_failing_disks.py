@@ -14,14 +14,12 @@ from pathlib import Path
 from typing import Any
 
 import pytest
-from msgspec.structs import replace
 
 from duecast.model.chunks import members
 from duecast.model.dataset import Dataset
 from duecast.model.orders import Duty, Fetch, Orders, Pull
 from duecast.model.settings import Settings
-from duecast.mover import protocol
-from duecast.mover.protocol import Piece
+from duecast.mover.transfer import lanes
 from tests.mover.disks import PageCache
 from tests.mover.rig import CHUNK_BYTES, RATE_BPS, Rig, until
 from tests.mover.trees import describe, flip_bit
@@ -77,16 +75,16 @@ def wrong_chunks(rig: Rig, site: str, dataset: Dataset) -> list[int]:
 async def test_a_chunk_that_is_garbled_on_its_way_is_never_held(
     idle_rig: Rig, monkeypatch: pytest.MonkeyPatch, movers: list[str]
 ) -> None:
-    rig, decode, garbled = idle_rig, protocol.decode, list[Piece]()
+    rig, fill, garbled = idle_rig, lanes._Reader.fill, list[int]()
 
-    def garble(*arguments: Any) -> object:
-        message = decode(*arguments)
-        if isinstance(message, Piece) and len(message.data) > 10_000 and not garbled:
-            garbled.append(message := replace(message, data=memoryview(bytes(len(message.data)))))
-        return message
+    def garble(reader: lanes._Reader, room: memoryview, *, last: bool) -> None:
+        fill(reader, room, last=last)
+        if len(room) > 10_000 and not garbled:
+            garbled.append(len(room))
+            room[:] = bytes(len(room))
 
     dataset = await publish(rig, *movers)
-    monkeypatch.setattr(protocol, "decode", garble)
+    monkeypatch.setattr(lanes._Reader, "fill", garble)
     await fetch(rig, movers[0], dataset, dataset.chunks)
     assert garbled
     assert not wrong_chunks(rig, movers[0], dataset)

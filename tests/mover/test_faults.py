@@ -13,7 +13,7 @@ from pathlib import Path
 
 import psutil
 import pytest
-from aiohttp import ClientSession, ClientWebSocketResponse, WSMsgType, web
+from aiohttp import ClientWebSocketResponse, WSMsgType, web
 
 from duecast.config import Cluster
 from duecast.model.causes import DiskFull, SiteFailure, StorageFailed
@@ -21,13 +21,12 @@ from duecast.model.chunks import span
 from duecast.model.dataset import Dataset
 from duecast.mover import protocol
 from duecast.mover.daemon import run_mover
-from duecast.mover.protocol import Ask, Have, Pace, Piece, Ping, Refusal, Watch
+from duecast.mover.protocol import Ask, Have, Pace, Ping, Refusal, Watch
 from duecast.mover.state_machine.inlet import Inlet
 from duecast.mover.storage.copy import DiskCopy
 from duecast.mover.storage.parts import Parts
-from duecast.mover.transfer import inbox
-from duecast.mover.transfer.dialer import Dialer
-from duecast.net import tls
+from duecast.mover.transfer import lanes
+from tests.mover import impostors
 from tests.mover.rig import CHUNK_BYTES, Rig, until
 from tests.mover.trees import describe, flip_bit
 
@@ -196,7 +195,7 @@ async def test_a_stuck_disk_is_not_blamed_on_the_link(rig: Rig, monkeypatch: pyt
         sync(parts)
 
     monkeypatch.setattr(Parts, "sync", stuck)
-    monkeypatch.setattr(inbox, "MAX_WAITING_BYTES", 3 * CHUNK_BYTES)
+    monkeypatch.setattr(lanes, "MAX_COMMITS", 3)
     await rig.order("b", dataset, "a")
     await asyncio.sleep(1.5 * rig.cluster.settings.silence_s)
     assert not rig.held("b", dataset)
@@ -223,7 +222,7 @@ async def test_a_site_keeps_within_its_space(tmp_path: Path) -> None:
 
 
 def nonsense(noise: random.Random, message: object) -> bytes:
-    frame = bytearray(protocol.encode(message))
+    frame = bytearray(message if isinstance(message, bytes) else protocol.encode(message))
     for _ in range(noise.randrange(3)):
         frame[noise.choice([noise.randrange(min(20, len(frame))), -noise.randrange(1, 4)])] = noise.randrange(256)
     return bytes(frame)
@@ -241,12 +240,10 @@ async def test_a_hostile_receiver_harms_nobody(idle_rig: Rig) -> None:
             await socket.send_bytes(nonsense(noise, noise.choice([ask, ask, Pace(10**9), Watch((dataset.id,))])))
         await asyncio.sleep(0.01)
 
-    async with ClientSession() as session:
-        dialer = Dialer(rig.cluster, "b", session)
-        for _ in range(60):
-            async with await dialer.neighbour("a", "/v1/link") as socket:
-                await socket.send_bytes(protocol.encode(Pace(10**9)))
-                await babble(socket)
+    for _ in range(60):
+        async with impostors.receiving(rig.cluster, "b", "a") as (socket, _):
+            await socket.send_bytes(protocol.encode(Pace(10**9)))
+            await babble(socket)
     await rig.order("c", dataset, "a")
     await lands_intact(rig, "c", dataset)
     assert not rig.troubles("a")
@@ -265,10 +262,10 @@ async def test_a_killed_mover_leaves_no_connection_on_which_its_kernel_could_go_
         return [each.status for each in psutil.net_connections("tcp") if each.laddr[1:] == (rig.ports["a"],)]
 
     await until(lambda: rig.inventories["a"])
-    async with ClientSession() as session, await Dialer(rig.cluster, "b", session).neighbour("a", "/v1/link") as link:
+    async with impostors.receiving(rig.cluster, "b", "a") as (link, _):
         await link.send_bytes(protocol.encode(Ping(0.0)))
         await link.receive_bytes()
-        assert psutil.CONN_ESTABLISHED in connections()
+        assert connections().count(psutil.CONN_ESTABLISHED) == 2
         mover.kill()
         mover.join()
         assert connections() == []
@@ -280,39 +277,29 @@ async def test_a_hostile_sender_gets_nothing_stored_and_delays_nothing_for_long(
     await rig.start("a", "c", "d")
     dataset = await rig.publish_noise("a", 10 * CHUNK_BYTES)
 
-    async def lie(request: web.Request) -> web.WebSocketResponse:
-        socket = web.WebSocketResponse()
-        await socket.prepare(request)
+    async def lie(socket: web.WebSocketResponse, stream: asyncio.Future[asyncio.Transport]) -> None:
+        frames = 0
         async for frame in socket:
             match protocol.decode(protocol.TO_SENDER, frame.data) if frame.type == WSMsgType.BINARY else None:
                 case Watch():
                     await socket.send_bytes(protocol.encode(Have(dataset.id, (), ((0, 65536),))))
                 case Ask(serial, _, _, offset):
-                    whole = Piece(serial, 0.0, True, memoryview(bytes(CHUNK_BYTES - offset)))
-                    part = Piece(serial, 0.0, False, memoryview(bytes(1000)))
-                    lies.append(
-                        nonsense(noise, noise.choice([whole, part, Refusal(serial)]))
-                        if lies
-                        else protocol.encode(whole)
-                    )
-                    await socket.send_bytes(lies[-1])
-        return socket
+                    whole = impostors.frame(frames, serial, CHUNK_BYTES - offset, last=True)
+                    answer = noise.choice([whole, impostors.frame(frames, serial, 1000, last=False), Refusal(serial)])
+                    lies.append(nonsense(noise, answer) if lies else (answer := whole))
+                    if isinstance(answer, bytes):
+                        (await stream).write(lies[-1])
+                        frames += 1
+                    else:
+                        await socket.send_bytes(lies[-1])
 
-    app = web.Application()
-    app.router.add_get("/v1/link", lie)
-    runner = web.AppRunner(app, shutdown_timeout=0.05)
-    await runner.setup()
-    try:
-        context = tls.server_context(rig.cluster.certificates, "site", "b")
-        await web.TCPSite(runner, "127.0.0.1", rig.ports["b"], ssl_context=context).start()
+    async with impostors.sending(rig.cluster, "b", lie):
         await rig.order("d", dataset, "b")
         await until(lambda: "arrived damaged from b" in rig.troubles("d"))
         await rig.order("c", dataset, "a", land=False)
         await rig.order("d", dataset, "bc", rate_bps=4_000_000)
         await lands_intact(rig, "d", dataset)
         assert {line["from"] for line in rig.recorded("d", "transfer")} == {"c"}
-    finally:
-        await runner.cleanup()
 
 
 @pytest.mark.parametrize(("step", "fetched_again"), [("write", True), ("sync", False)])

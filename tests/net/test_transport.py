@@ -97,10 +97,3 @@ async def test_a_caller_that_gave_up_while_it_waited_costs_no_handshake(rig: Rig
             caller.shutdown(socket.SHUT_WR)
             caller.setblocking(False)
             assert not await asyncio.get_running_loop().sock_recv(caller, 100)
-
-
-async def test_a_server_with_another_sites_certificate_is_refused(rig: Rig) -> None:
-    context = tls.client_context(rig.cluster.certificates, ("site", "a"))
-    async with echoing(rig):
-        with pytest.raises(ssl.SSLCertVerificationError):
-            await sockets.connect(("localhost", rig.ports["a"]), context, tls.identity("site", "b"), Echo())

@@ -23,6 +23,8 @@ from tests.seeded.sender import Filler, Piece, Sender, Wire
 from tests.seeded.world import CONTROL, End, Path, Process, World
 
 ROOMY_BYTES = 10**12
+PIECES_PER_SLOT = 90
+"""Far fewer than in a real mover, to save time, but a chunk still has several, and so can resume."""
 
 
 @dataclass
@@ -59,6 +61,7 @@ class Mover(Process):
         self._clock_offset_s = world.rng.uniform(0, 10**5)
         boot = f"{world.rng.getrandbits(64):x}"
         self.core = MoverCore(site := world.site_of[name], boot, world.peers[site], world.settings, self.clock_s, name)
+        self.core.timing.piece_s = world.settings.slot_s / PIECES_PER_SLOT
         self._inlets: dict[str, End] = {}
         self._senders: dict[str, Sender] = {}
         self._parts: dict[str, Parts] = {}

@@ -11,7 +11,17 @@ from duecast.model.orders import Orders
 from duecast.mover.control import saved_orders
 from duecast.mover.control.sessions import Control
 from duecast.mover.server import Server
-from duecast.mover.state_machine.instructions import Free, HangUp, Instruction, Land, LastCall, Reoffer, Scheduled, Send
+from duecast.mover.state_machine.instructions import (
+    Free,
+    HangUp,
+    Instruction,
+    Land,
+    LastCall,
+    OpenLane,
+    Reoffer,
+    Scheduled,
+    Send,
+)
 from duecast.mover.storage.calibration import calibrate
 from duecast.mover.storage.keeper import Keeper, on
 from duecast.mover.storage.news import News
@@ -19,6 +29,7 @@ from duecast.mover.storage.scrubber import scrub
 from duecast.mover.transfer.dialer import Dialer
 from duecast.mover.transfer.inbox import Inbox
 from duecast.mover.transfer.receiver import Receiver
+from duecast.mover.workers import cores
 
 log = logging.getLogger(__name__)
 
@@ -37,9 +48,9 @@ class Mover:
         self._core.space.limit_bytes = cluster.space_bytes(self._core.site)
         self._inbox = Inbox(keeper)
         self._control = Control(self._core, dialer, self._obey, len(cluster.sites))
-        self._server = Server(cluster, dialer.mover, keeper, self._control, self._status)
+        self._server = Server(cluster, dialer, keeper, self._control, self._status)
         self._receivers = {
-            name: Receiver(name, self._core, self._inbox, dialer, self._act, self._server.charge)
+            name: Receiver(name, keeper, self._inbox, dialer, self._act, self._server.charge)
             for name in self._core.nominal_bps
         }
         self._due = asyncio.Event()
@@ -49,6 +60,10 @@ class Mover:
     async def run(self) -> None:
         """Says nothing to anyone until it knows what it really has."""
         keeper = self._keeper
+        for inlet in self._core.intake.inlets.values():
+            inlet.max_lanes = cores()
+            if inlet.is_fast:
+                keeper.threads.workers.warm_up()
         await self._recover()
         keeper.spawn(self._server.run())
         for job in self._inbox.run, self._tick, self._count_space, *(each.run for each in self._receivers.values()):
@@ -94,10 +109,11 @@ class Mover:
             case HangUp(neighbour):
                 log.warning("the link from %s is silent or crawling; connecting again", neighbour)
                 self._receivers[neighbour].hang_up()
+            case OpenLane(neighbour, lane, streams):
+                self._receivers[neighbour].open_lane(lane, streams)
             case Land(dataset):
                 keeper.spawn(self._land(dataset))
             case Free(dataset):
-                self._inbox.forget(dataset)
                 keeper.free(dataset)
             case Reoffer():
                 self._server.reoffer()

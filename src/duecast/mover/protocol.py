@@ -1,11 +1,16 @@
-"""What neighbours say to each other: msgpack, on one WebSocket for each direction of a link, opened by the receiver.
+"""What neighbours say to each other. For each direction of a link the receiver opens all the connections.
 
-The receiver says which datasets it watches, and hears of every change in what the sender holds of them. It asks for
-chunks that it knows to be there, a few ahead. The sender answers in order, in small pieces, at the lower of the two
-ends' rates.
+*Messages* are msgpack, on a WebSocket that carries no data. The receiver says which datasets it watches, and hears of
+every change in what the sender holds of them. It asks for chunks that it knows to be there, a few ahead.
+
+Each ask names a *lane*, which is as much of a link as one core can serve. The sender answers a lane's asks in order, in
+*pieces*, at the lower of the two ends' rates. A lane has as many TLS *streams* as the length of the path needs. Its
+pieces are cut into *frames*, which go over any of its streams, and are put back in order.
 """
 
-from typing import Annotated, TypeAlias, TypeVar
+import math
+import struct
+from typing import Annotated, NamedTuple, TypeAlias, TypeVar
 
 import msgspec
 from msgspec import Meta, Struct
@@ -17,13 +22,47 @@ from duecast.model.orders import ChunkNumber, Count
 
 MANIFEST = -1
 """The manifest is asked for like a chunk, under this number."""
-MAX_ASKS = 64
+FILLER = 2**64 - 1
+"""The serial of the frames of a probe."""
+MAX_ASKS = 1024
 MAX_WATCHED = 1 << 16
-MAX_PIECE_BYTES = 4 << 20
-MAX_FRAME_BYTES = 10 << 20
+MAX_MESSAGE_BYTES = 10 << 20
+
+LINK_PATH = "/v1/link"
+LANE_BPS = 10**9
+"""A link has a lane for each of these. A core can do two or three times as much."""
+MAX_LANES, MAX_STREAMS = 64, 128
+"""For a link, and for a lane."""
+STREAM_PREFACE = struct.Struct("!8s16sBB")
+"""A stream opens with STREAM_MARK, the ticket of its WebSocket, its lane, and how many streams that has. TLS follows.
+This much is in the clear because only a bare socket can be handed to a worker process."""
+STREAM_MARK = b"\0duecast"
+FRAME_HEADER = struct.Struct("!IQI???d")
+"""The fields of `Frame`."""
+MAX_FRAME_BYTES = (1 << 18) - FRAME_HEADER.size
 
 Runs: TypeAlias = Annotated[tuple[tuple[ChunkNumber, ChunkNumber], ...], Meta(max_length=MAX_CHUNKS // 2)]
 Moment: TypeAlias = Annotated[float, Meta(ge=-1e12, le=1e12)]
+LaneNumber: TypeAlias = Annotated[int, Meta(ge=0, lt=MAX_LANES)]
+
+
+def lanes_for(rate_bps: int) -> int:
+    return max(1, min(math.ceil(rate_bps / LANE_BPS), MAX_LANES))
+
+
+class Frame(NamedTuple):
+    """What comes before some bytes of a piece."""
+
+    number: int
+    """Counts the lane's frames, in 32 bits."""
+    serial: int
+    size_bytes: int
+    ends_piece: bool
+    ends_chunk: bool
+    held_up: bool
+    """The network has made the sender wait during this piece."""
+    ready_s: float
+    """When it would have left, had the network never made the sender wait. Only differences mean anything."""
 
 
 class _Message(Struct, frozen=True, array_like=True, tag=True, gc=False):
@@ -47,6 +86,7 @@ class Ask(_Message, frozen=True):
     chunk: Annotated[int, Meta(ge=MANIFEST, lt=MAX_CHUNKS)]
     offset: Count
     """So many bytes of it are here already."""
+    lane: LaneNumber = 0
 
 
 class Cancel(_Message, frozen=True):
@@ -68,6 +108,8 @@ class Pong(_Message, frozen=True):
     sent_s: Moment
     lag_s: Annotated[float, Meta(ge=0, le=1e6)]
     """How late the sender has lately been in its own work."""
+    frames: dict[LaneNumber, Count] = {}
+    """How many it has begun to send on each lane."""
 
 
 class Have(_Message, frozen=True):
@@ -82,42 +124,20 @@ class Have(_Message, frozen=True):
             raise ValueError("a run ends before it begins")
 
 
-class Piece(_Message, frozen=True):
-    serial: Count
-    sent_s: Moment
-    """On the sender's own clock. Only differences mean anything."""
-    last: bool
-    data: memoryview
-
-
 class Refusal(_Message, frozen=True):
     """The chunk is gone, or damaged. What was sent for this ask is not to be trusted."""
 
     serial: Count
 
 
-class Filler(_Message, frozen=True):
-    last: bool
-    data: memoryview
-
-
 ToSender: TypeAlias = Watch | Pace | Ask | Cancel | Probe | Ping
-ToReceiver: TypeAlias = Have | Piece | Refusal | Filler | Pong
+ToReceiver: TypeAlias = Have | Refusal | Pong
 
 encode = msgspec.msgpack.Encoder().encode
 TO_SENDER: msgspec.msgpack.Decoder[ToSender] = msgspec.msgpack.Decoder(ToSender)
 TO_RECEIVER: msgspec.msgpack.Decoder[ToReceiver] = msgspec.msgpack.Decoder(ToReceiver)
 
 _T = TypeVar("_T")
-
-
-def encode_apart(message: ToReceiver) -> tuple[bytes, bytes | memoryview]:
-    """Joined, they are what `encode` gives. A large piece's data is not copied."""
-    if not isinstance(message, Piece) or len(message.data) < 1 << 16:
-        return encode(message), b""
-    # The data comes last. In place of the two bytes of an empty binary goes the start of one with a 32-bit length.
-    empty = encode(msgspec.structs.replace(message, data=memoryview(b"")))
-    return empty[:-2] + b"\xc6" + len(message.data).to_bytes(4), message.data
 
 
 def decode(decoder: msgspec.msgpack.Decoder[_T], frame: object) -> _T:

@@ -17,6 +17,7 @@ from duecast.mover.state_machine.turns import MAX_STARTED, SLICE_S, Job, Turns
 
 _T = TypeVar("_T")
 
+MAX_PRESSED_S = 1.0
 BULK_BYTES = 1 << 16
 """A step of this size is mostly spent in the kernel or in hashing, where other threads can run beside it."""
 
@@ -109,7 +110,7 @@ class Scheduler:
     def __init__(self, turns: Turns) -> None:
         self._turns, self._pool = turns, ThreadPoolExecutor(2 * MAX_STARTED, "job")
         self._started: set[_Runner] = set()
-        self._transfers = 0
+        self._pressed_until_s = 0.0
         self._timer: asyncio.TimerHandle | None = None
         self._closed = False
 
@@ -145,14 +146,10 @@ class Scheduler:
             if job.begin is not None:
                 self._turns.remove(job)
 
-    @contextmanager
-    def transferring(self) -> Iterator[None]:
-        """Around reading or writing chunks for a link, which never waits for a turn."""
-        self._transfers += 1
-        try:
-            yield
-        finally:
-            self._transfers -= 1
+    def note_transfer(self, busy_s: float) -> None:
+        """A lane, which never waits for a turn, has worked for so long. Work with no promise yields for as long."""
+        now_s = time.monotonic()
+        self._pressed_until_s = min(max(self._pressed_until_s, now_s) + busy_s, now_s + MAX_PRESSED_S)
 
     def stop(self) -> None:
         """Begins nothing more, and lets all that has begun run to its end."""
@@ -166,7 +163,7 @@ class Scheduler:
     def _give_turns(self) -> None:
         if self._closed:
             return
-        chosen = self._turns.choose(time.monotonic(), transferring=bool(self._transfers))
+        chosen = self._turns.choose(now_s := time.monotonic(), transferring=now_s < self._pressed_until_s)
         for job in self._started.difference(chosen):
             job.has_turn.clear()
         for each in chosen:

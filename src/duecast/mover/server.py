@@ -3,9 +3,9 @@
 import asyncio
 import ipaddress
 import logging
-import time
 from collections import Counter
 from collections.abc import Callable
+from socket import socket as Socket
 
 import msgspec
 from aiohttp import ClientError, web
@@ -17,15 +17,14 @@ from duecast.model.errors import Conflict, Invalid, NotFound, Unavailable
 from duecast.model.protocol import Complaint, Verification
 from duecast.mover.control.sessions import Control
 from duecast.mover.control.tunnel import splice
-from duecast.mover.protocol import MAX_FRAME_BYTES
+from duecast.mover.protocol import LINK_PATH, MAX_MESSAGE_BYTES, STREAM_MARK, STREAM_PREFACE
 from duecast.mover.state_machine.pacer import Pacer
 from duecast.mover.storage.keeper import Keeper
-from duecast.mover.transfer import link
-from duecast.mover.transfer.dialer import cut, leave_nothing_behind
+from duecast.mover.transfer.dialer import Dialer, cut, leave_nothing_behind
 from duecast.mover.transfer.sender import Sender
 from duecast.mover.transfer.wire import Wire
 from duecast.net import http, tls
-from duecast.net.sockets import serve
+from duecast.net.sockets import Detour, serve
 
 log = logging.getLogger(__name__)
 
@@ -66,20 +65,19 @@ async def _errors(request: web.Request, handler: Handler) -> web.StreamResponse:
 
 class Server:
     def __init__(
-        self, cluster: Cluster, name: str, keeper: Keeper, control: Control, status: Callable[[], object]
+        self, cluster: Cluster, dialer: Dialer, keeper: Keeper, control: Control, status: Callable[[], object]
     ) -> None:
-        self._cluster, self._name, self._keeper, self._status = cluster, name, keeper, status
-        self._control = control
+        self._cluster, self._name, self._keeper, self._status = cluster, dialer.mover, keeper, status
+        self._control, self._dialer = control, dialer
         self._pacers = {peer: Pacer() for peer in keeper.core.nominal_bps}
         self._senders: dict[str, Sender] = {}
-        neighbours = cluster.topology.neighbours()
-        self._links_at = {peer: len(neighbours[cluster.site_of(peer)]) for peer in self._pacers}
+        self._tickets: dict[bytes, Sender] = {}
         self._tunnels: Counter[str] = Counter()
         keeper.listeners.append(self._notice)
 
     async def run(self) -> None:
         app = web.Application(middlewares=[http.guard(), _errors], client_max_size=1 << 16)
-        app.router.add_get(link.PATH, self._link)
+        app.router.add_get(LINK_PATH, self._link)
         app.router.add_get("/v1/tunnel/{controller}", self._tunnel)
         app.router.add_post("/v1/publish", self._publish)
         app.router.add_post("/v1/verify/{dataset}", self._verify)
@@ -95,6 +93,7 @@ class Server:
                 context,
                 runner.server,
                 CONTROLLER_CALLS + len(self._pacers) * (1 + MAX_TUNNELS),
+                Detour(STREAM_MARK, STREAM_PREFACE.size, self._attach),
             )
         except OSError as error:
             raise Invalid(
@@ -105,8 +104,15 @@ class Server:
 
     def charge(self, neighbour: str, wire_bytes: int) -> None:
         """For what else has gone to this neighbour, over the same link as its chunks."""
-        if neighbour in self._senders:
-            self._pacers[neighbour].charge(wire_bytes * self._cluster.settings.payload_share, time.monotonic())
+        if sender := self._senders.get(neighbour):
+            sender.charge(wire_bytes)
+
+    def _attach(self, stream: Socket, preface: bytes) -> None:
+        _, ticket, lane, streams = STREAM_PREFACE.unpack(preface)
+        if sender := self._tickets.get(ticket):
+            sender.attach(stream, lane, streams)
+        else:
+            stream.close()
 
     def _own_address(self) -> tuple[str | None, int]:
         """Every interface, unless everyone reaches this mover at the same loopback address."""
@@ -137,21 +143,27 @@ class Server:
 
     async def _link(self, request: web.Request) -> web.StreamResponse:
         neighbour = self._neighbour(request)
-        pacer = self._pacers[neighbour]
-        socket = web.WebSocketResponse(compress=False, max_msg_size=MAX_FRAME_BYTES)
+        try:
+            ticket = bytes.fromhex(request.query["ticket"])
+        except (KeyError, ValueError):
+            raise Invalid("ticket", "is missing; a mover of an earlier version must be upgraded") from None
+        socket = web.WebSocketResponse(compress=False, max_msg_size=MAX_MESSAGE_BYTES)
         await socket.prepare(request)
         leave_nothing_behind(socket)
         if older := self._senders.get(neighbour):
             older.end()
-        links = max(len(self._pacers), self._links_at[neighbour])
-        sender = self._senders[neighbour] = Sender(neighbour, request, socket, self._keeper, pacer, links)
+        sender = Sender(neighbour, socket, self._keeper, self._pacers[neighbour], self._dialer.terms(neighbour))
+        self._senders[neighbour] = sender
+        self._tickets.setdefault(ticket, sender)
         try:
             await sender.run()
-        except (Invalid, ConnectionError) as error:
+        except (Invalid, OSError) as error:
             log.warning("the link to %s broke: %s", neighbour, error)
         finally:
             if self._senders.get(neighbour) is sender:
                 del self._senders[neighbour]
+            if self._tickets.get(ticket) is sender:
+                del self._tickets[ticket]
             await cut(socket)
         return socket
 
@@ -171,7 +183,9 @@ class Server:
                 async with asyncio.timeout(silence_s):
                     streams = await asyncio.open_connection(*(onward or split_address(controller.address)))
                 wire = Wire(socket.get_extra_info("socket"))
-                await splice(socket, *streams, lambda size_bytes: self.charge(neighbour, wire.size_bytes(size_bytes)))
+                await splice(
+                    socket, *streams, lambda size_bytes: self.charge(neighbour, wire.packets.wire_bytes(size_bytes))
+                )
         except (ClientError, OSError):
             await cut(socket)
         finally:

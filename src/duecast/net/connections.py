@@ -7,6 +7,7 @@
 * A known caller can be given a `Throttle`, which all of its connections share.
 """
 
+import asyncio
 import math
 import ssl
 import time
@@ -15,7 +16,7 @@ from collections.abc import Callable, Hashable
 
 from duecast.model.fair_share import FairShare
 from duecast.net.throttle import Throttle
-from duecast.net.transport import MAX_UNSENT_BYTES, AnyProtocol, TlsTransport
+from duecast.net.transport import MAX_UNSENT_BYTES, TlsTransport
 
 ANONYMOUS_S = 30.0
 ANONYMOUS_BYTES = 1 << 14
@@ -46,7 +47,7 @@ class Connections:
 class Accepted(TlsTransport):
     """One accepted connection, whose handshake is done."""
 
-    def __init__(self, secured: ssl.SSLSocket, protocol: AnyProtocol, connections: Connections) -> None:
+    def __init__(self, secured: ssl.SSLSocket, protocol: asyncio.Protocol, connections: Connections) -> None:
         self._connections = connections
         self._throttle: Throttle | None = None
         certificate = secured.getpeercert()

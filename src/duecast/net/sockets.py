@@ -1,4 +1,4 @@
-"""Makes and accepts the connections that a `TlsTransport` carries."""
+"""Accepts the connections that a `TlsTransport` carries."""
 
 import asyncio
 import errno
@@ -9,10 +9,10 @@ import socket
 import ssl
 from collections.abc import Callable, Sequence
 from contextlib import ExitStack, suppress
-from typing import Any
+from typing import Any, NamedTuple
 
 from duecast.net.connections import ANONYMOUS_S, Accepted, Connections
-from duecast.net.transport import AnyProtocol, TlsTransport
+from duecast.net.transport import TlsTransport
 
 log = logging.getLogger(__name__)
 
@@ -23,23 +23,20 @@ ACCEPTS = 16
 """In one round of the event loop. A thousand handshakes in a row would hold up everything else for seconds."""
 
 
-async def connect(address: tuple[str, int], context: ssl.SSLContext, name: str, protocol: AnyProtocol) -> None:
-    """Tries each address of the host in turn. The other end must show a certificate for `name`."""
-    failure = OSError(f"{address[0]} has no address")
-    for family, _, _, _, target in await _resolve(*address):
-        try:
-            with socket.socket(family) as raw:
-                raw.setblocking(False)
-                await asyncio.get_running_loop().sock_connect(raw, target)
-                await _secure(raw, context, name, lambda secured: TlsTransport(secured, protocol))
-                return
-        except OSError as error:
-            failure = error
-    raise failure
+class Detour(NamedTuple):
+    """A caller whose first bytes are the `mark` is not spoken to. `take` gets its socket and its whole preface."""
+
+    mark: bytes
+    preface_bytes: int
+    take: Callable[[socket.socket, bytes], None]
 
 
 async def serve(
-    address: tuple[str | None, int], context: ssl.SSLContext, greet: Callable[[], AnyProtocol], more_callers: int = 0
+    address: tuple[str | None, int],
+    context: ssl.SSLContext,
+    greet: Callable[[], asyncio.Protocol],
+    more_callers: int = 0,
+    detour: Detour | None = None,
 ) -> None:
     """Listens, on every interface if there is no host, until it is cancelled. Then it ends every connection.
 
@@ -52,13 +49,16 @@ async def serve(
     room = min(MAX_CONNECTIONS + more_callers, resource.getrlimit(resource.RLIMIT_NOFILE)[0] * 3 // 4)
     with ExitStack() as stack:
         listeners = [stack.enter_context(each) for each in _listen(await _resolve(*address), room)]
-        await _Listener(context, greet, room).run(listeners)
+        await _Listener(context, greet, room, detour).run(listeners)
 
 
 class _Listener:
     """Accepts callers, and shakes hands with them."""
 
-    def __init__(self, context: ssl.SSLContext, greet: Callable[[], AnyProtocol], room: int) -> None:
+    def __init__(
+        self, context: ssl.SSLContext, greet: Callable[[], asyncio.Protocol], room: int, detour: Detour | None
+    ) -> None:
+        self._detour = detour
         self._context, self._greet, self._connections = context, greet, Connections(room)
         self._tasks = asyncio.TaskGroup()
         self._turns = asyncio.Semaphore(4 * ACCEPTS)
@@ -93,13 +93,29 @@ class _Listener:
     async def _admit(self, raw: socket.socket) -> None:
         try:
             async with asyncio.timeout(ANONYMOUS_S):
-                await _secure(raw, self._context, None, self._carry, self._turns)
+                raw.setblocking(False)
+                if not (self._detour and await _divert(raw, self._detour)):
+                    await _secure(raw, self._context, self._carry, self._turns)
         except OSError as error:
             log.debug("a caller did not get through the handshake: %s", error)
 
     def _carry(self, secured: ssl.SSLSocket) -> TlsTransport:
         self._connections.discard(asyncio.current_task())
         return Accepted(secured, self._greet(), self._connections)
+
+
+async def _divert(raw: socket.socket, detour: Detour) -> bool:
+    loop, preface = asyncio.get_running_loop(), b""
+    await _ready(raw, loop.add_reader, loop.remove_reader)
+    if raw.recv(1, socket.MSG_PEEK) != detour.mark[:1]:
+        return False
+    while len(preface) < detour.preface_bytes:
+        if not (more := await loop.sock_recv(raw, detour.preface_bytes - len(preface))):
+            raise ConnectionResetError("it hung up")
+        preface += more
+    if preface.startswith(detour.mark):
+        detour.take(socket.socket(fileno=raw.detach()), preface)
+    return True
 
 
 def _listen(addresses: Sequence[tuple[Any, ...]], backlog: int) -> list[socket.socket]:
@@ -129,32 +145,27 @@ async def _resolve(host: str | None, port: int) -> Sequence[tuple[Any, ...]]:
 async def _secure(
     raw: socket.socket,
     context: ssl.SSLContext,
-    name: str | None,
     carry: Callable[[ssl.SSLSocket], TlsTransport],
-    turns: asyncio.Semaphore | None = None,
+    turns: asyncio.Semaphore,
 ) -> None:
-    """Shakes hands, as the client if it is given the server's name. Takes the descriptor out of `raw`.
+    """Shakes hands with a caller. Takes the descriptor out of `raw`.
 
     `turns` bounds the steps that all handshakes take in one round of the event loop, should many speak at once.
     """
     loop = asyncio.get_running_loop()
-    raw.setblocking(False)
     raw.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
     with ExitStack() as unless_done:
-        secured = unless_done.enter_context(
-            context.wrap_socket(raw, server_side=name is None, server_hostname=name, do_handshake_on_connect=False)
-        )
+        secured = unless_done.enter_context(context.wrap_socket(raw, server_side=True, do_handshake_on_connect=False))
         secured.getpeername()  # raises if the caller has left already, in which case it has not been wrapped
-        if name is None and _has_hung_up(secured):
+        if _has_hung_up(secured):
             raise ConnectionResetError("it gave up while it waited")
         while True:
             try:
                 secured.do_handshake()
             except ssl.SSLWantReadError:
                 await _ready(secured, loop.add_reader, loop.remove_reader)
-                if turns:
-                    await turns.acquire()
-                    loop.call_soon(turns.release)
+                await turns.acquire()
+                loop.call_soon(turns.release)
             except ssl.SSLWantWriteError:
                 await _ready(secured, loop.add_writer, loop.remove_writer)
             else:

@@ -1,7 +1,7 @@
-"""An asyncio transport whose TLS works on the socket itself.
+"""An asyncio transport for accepted connections, whose TLS works on the socket itself.
 
-asyncio's own passes every byte through two memory buffers in each direction. That is fine for messages, but costs a
-mover more than hashing does. See journal/mover-cpu.md.
+asyncio's own reads and decrypts up to 256 kB before anybody can object, and cannot say what that cost. This one asks
+before each record, which is what the limits in connections.py rest on. No chunk passes through it.
 """
 
 import asyncio
@@ -13,14 +13,12 @@ from collections.abc import Iterable
 from typing import TypeAlias
 
 Data: TypeAlias = bytes | bytearray | memoryview
-AnyProtocol: TypeAlias = asyncio.Protocol | asyncio.BufferedProtocol
 
 RECORD_BYTES = 1 << 14
 MAX_UNSENT_BYTES = 1 << 16
 """Beyond this the protocol is asked to stop writing."""
 TURN_READS = 4
-"""After filling the protocol's buffer this often, a connection lets the others have their turn."""
-WAKE_BYTES = 1 << 18
+"""After so many records, a connection lets the others have their turn."""
 LINGER_S = 30.0
 
 _NOT_NOW = ssl.SSLWantReadError, ssl.SSLWantWriteError
@@ -28,18 +26,14 @@ _ENDED = OSError, ValueError  # the latter is how a TLS socket says that it has 
 
 
 class TlsTransport(asyncio.Transport):
-    """Owns the socket, whose handshake is done. Read-only data is not copied, so it must not change until it is sent.
+    """Owns the socket, whose handshake is done. Read-only data is not copied, and must not change until it is sent."""
 
-    A buffered protocol must offer no more room than it is sure to get bytes for: while much is missing, it is not woken
-    for every packet.
-    """
-
-    def __init__(self, secured: ssl.SSLSocket, protocol: AnyProtocol) -> None:
+    def __init__(self, secured: ssl.SSLSocket, protocol: asyncio.Protocol) -> None:
         ends = {"peercert": secured.getpeercert(), "peername": secured.getpeername(), "sockname": secured.getsockname()}
         super().__init__(ends | {"socket": secured, "sslcontext": secured.context})
         self._socket, self._protocol, self._loop = secured, protocol, asyncio.get_running_loop()
         self._unsent: deque[memoryview] = deque()
-        self._unsent_bytes, self._received_bytes, self._wake_bytes = 0, 0, 1
+        self._unsent_bytes, self._received_bytes = 0, 0
         self._reading = self._blocked = self._held_back = self._closing = self._closed = False
         protocol.connection_made(self)
         self.resume_reading()
@@ -72,9 +66,7 @@ class TlsTransport(asyncio.Transport):
             for _ in range(TURN_READS):
                 if not self._reading or not self._may_read():
                     return
-                if isinstance(self._protocol, asyncio.BufferedProtocol):
-                    self._fill(self._protocol)
-                elif data := self._socket.read(RECORD_BYTES):
+                if data := self._socket.read(RECORD_BYTES):
                     self._received_bytes += len(data)
                     self._protocol.data_received(data)
                 else:
@@ -84,24 +76,6 @@ class TlsTransport(asyncio.Transport):
         except _ENDED as error:
             self._end(error)
         self._read_what_tls_holds()
-
-    def _fill(self, protocol: asyncio.BufferedProtocol) -> None:
-        buffer, filled, read = memoryview(protocol.get_buffer(-1)), 0, self._socket.recv_into
-        try:
-            while filled < len(buffer):
-                if not (count := read(buffer[filled:])):
-                    raise ConnectionResetError("the other end hung up")
-                filled += count
-        finally:
-            # TLS may have taken a whole record of what is missing from the kernel already.
-            self._wake_at(WAKE_BYTES if len(buffer) - filled > WAKE_BYTES + RECORD_BYTES else 1)
-            if filled:
-                protocol.buffer_updated(filled)
-
-    def _wake_at(self, size_bytes: int) -> None:
-        if size_bytes != self._wake_bytes:
-            self._wake_bytes = size_bytes
-            self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, size_bytes)
 
     def write(self, data: Data) -> None:
         self.writelines([data])

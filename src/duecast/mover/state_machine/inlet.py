@@ -2,11 +2,12 @@
 
 import math
 from collections import deque
+from dataclasses import dataclass
 
 from duecast.model.chunks import Chunks
 from duecast.model.orders import Fetch, Pull
 from duecast.model.settings import Settings
-from duecast.mover.protocol import MANIFEST, MAX_ASKS, Ping, Pong, Probe
+from duecast.mover.protocol import MANIFEST, MAX_ASKS, MAX_STREAMS, Ping, Pong, Probe, lanes_for
 from duecast.mover.state_machine.meter import Meter, burst_bps
 from duecast.mover.state_machine.picker import Picker
 from duecast.mover.state_machine.stock import Claim, Stock
@@ -20,11 +21,36 @@ CRAWLING = 0.25
 """When its path grows longer, a connection under BBR stays below this share for ten seconds. A new one does not."""
 RECOVERED = 0.9
 """A probe that arrives at this share of its rate is taken to have had all of it."""
+BUSY_SHARE = 0.7
+"""A lane whose worker is busy for more of its time than this may itself be what limits the link."""
 MAX_FILLERS = 1 << 14
+STREAM_BYTES = 10**6
+"""What one stream is expected to have in flight. A stock kernel allows it three times as much, and it needs that room:
+while one stream waits for a lost packet, the others of its lane are not read."""
+RAMP_ROUND_TRIPS = 12
+"""TCP's slow start takes this long to reach STREAM_BYTES, also after a pause. Until then a link shows nothing."""
+MIN_ASKS = 64
+"""A link may always have this many under way, however small they are."""
+FAST_BPS = 200_000_000
+"""From this rate on, a link's lanes are processes. Half a chunk is then not worth handing from one to another."""
+
+
+@dataclass(slots=True)
+class Lane:
+    streams: int
+    told_s: float = math.inf
+    """When its worker last reported. One that waits for the network says so every tick."""
+    owed: tuple[int, float] | None = None
+    """How many frames the neighbour has said that it has sent, and when it first said so."""
+    wedged: bool = False
+    """Those frames do not come, though messages do."""
 
 
 class Inlet:
-    def __init__(self, neighbour: str, settings: Settings, timing: Timing, now_s: float) -> None:
+    def __init__(self, neighbour: str, nominal_bps: int, settings: Settings, timing: Timing, now_s: float) -> None:
+        self._nominal_bps, self.is_fast = nominal_bps, nominal_bps >= FAST_BPS
+        self.max_lanes = 1
+        """How many cores the mover has."""
         self.neighbour, self._settings, self._timing = neighbour, settings, timing
         self.pull = Pull(neighbour, ((0.0, 0),), 0, ())
         self.picker = Picker((), 0)
@@ -34,12 +60,15 @@ class Inlet:
         self.slot_bytes = 0
         """Payload received in this slot."""
         self._debt_bytes, self._debt_s = 0.0, now_s
-        self._drained_s = self._renewed_s = -math.inf
+        self._drained_s = self._renewed_s = self._ramp_until_s = -math.inf
         self.reset(connected=False)
 
     def reset(self, *, connected: bool) -> None:
         """Forgets all that belongs to one connection."""
         self.connected = connected
+        self.lanes: dict[int, Lane] = {}
+        """Each is opened when it is first needed."""
+        self._arrived_s = -math.inf
         self.watched: set[str] = set()
         self.offered: dict[str, Chunks] = {}
         self.shunned: dict[str, tuple[Chunks, float]] = {}
@@ -77,8 +106,19 @@ class Inlet:
         return bool(self.pull.fetches or self.claims) or self.probing
 
     @property
-    def asked_bytes(self) -> int:
-        return sum(claim.left_bytes for claim in self.claims.values())
+    def width(self) -> int:
+        """How many lanes it may use."""
+        return min(lanes_for(min(self._top_bps, self._nominal_bps)), self.max_lanes)
+
+    @property
+    def streams(self) -> int:
+        """How many each lane needs."""
+        in_flight_bytes = self._top_bps / 8 / self.width * self.round_trip_s
+        return max(1, min(math.ceil(in_flight_bytes / STREAM_BYTES), MAX_STREAMS))
+
+    @property
+    def _top_bps(self) -> int:
+        return max(self.pull.probe_bps, *(rate_bps for _, rate_bps in self.pull.rates))
 
     def first_available(self, fetch: Fetch, stock: Stock | None) -> int | None:
         offered = self.offered.get(fetch.dataset)
@@ -89,20 +129,60 @@ class Inlet:
             return None if stock.coming or shunned else MANIFEST
         return stock.first_to_ask(offered & self.pull.chunks_of(fetch) & ~shunned)
 
-    def has_room(self, extra_s: float, now_s: float) -> bool:
-        """Asks keep just ahead of what has arrived, and of what the declared rate could have carried."""
+    def lane_with_room(self, extra_s: float, now_s: float) -> int | None:
+        """Asks keep just ahead of what has arrived on each lane, and of what the declared rate could have carried."""
         if not self.connected or self.draining or self.silent_s(now_s) > self._timing.stall_s:
-            return False
-        if len(self.claims) >= MAX_ASKS or any(claim.overdue for claim in self.claims.values()):
-            return False
+            return None
         self._debt_bytes = max(0.0, self._debt_bytes - (now_s - self._debt_s) * self.bytes_per_s)
-        self._debt_s = now_s
+        self._debt_s, width, chunk_bytes = now_s, self.width, self._settings.chunk_bytes
         window_bytes = self.bytes_per_s * (self.round_trip_s + self._timing.queue_s + extra_s)
-        return self.asked_bytes < window_bytes and self._debt_bytes < 2 * window_bytes
+        max_asks = min(MIN_ASKS * width + 2 * window_bytes // chunk_bytes, MAX_ASKS)
+        if len(self.claims) >= max_asks or self._debt_bytes >= 2 * window_bytes + (width - 1) * chunk_bytes:
+            return None
+        asked_bytes = dict.fromkeys(range(width), 0)
+        for claim in self.claims.values():
+            if claim.overdue:
+                return None
+            asked_bytes[claim.lane] = asked_bytes.get(claim.lane, 0) + claim.left_bytes
+        lane = min(range(width), key=lambda number: asked_bytes[number] // STREAM_BYTES)  # small things share a lane
+        if asked_bytes[lane] >= window_bytes / width:
+            lane = min(range(width), key=asked_bytes.__getitem__)
+        return lane if asked_bytes[lane] < window_bytes / width else None
+
+    def wait_s(self, lane: int, size_bytes: int) -> float:
+        """How long it should take until so much more has come over this lane."""
+        ahead_bytes = sum(claim.left_bytes for claim in self.claims.values() if claim.lane == lane)
+        return (ahead_bytes + size_bytes) * self.width / self.bytes_per_s
+
+    def piece(self, size_bytes: int, sent_s: float, arrived_s: float, *, held_up: bool) -> None:
+        self.slot_bytes += size_bytes
+        is_striped, self._arrived_s = sum(lane.streams for lane in self.lanes.values()) > 1, arrived_s
+        if is_striped and arrived_s < self._ramp_until_s:
+            self.meter.distrust(arrived_s)
+        # On many streams pieces overlap, and wait for each other's lost packets. That is no queue, unless it is longer.
+        slack_s = self.round_trip_s + 2 * self._timing.piece_s if is_striped and not held_up else 0.0
+        self.meter.piece(size_bytes, sent_s, arrived_s, slack_s)
+
+    def listening(self, number: int, frames: int, quiet_s: float, busy_share: float, now_s: float) -> None:
+        """A lane has had so many frames, and nothing at all for `quiet_s`."""
+        lane = self.lanes[number]
+        lane.told_s = now_s
+        if lane.owed and frames >= lane.owed[0]:
+            lane.owed = None
+        lane.wedged = lane.owed is not None and min(quiet_s, now_s - lane.owed[1]) > self._settings.silence_s
+        if busy_share > BUSY_SHARE:
+            self.distrust(now_s)
+
+    def is_busy(self, now_s: float) -> bool:
+        """Whether a lane that has work is not reading, for the store holds it up."""
+        long_ago_s = now_s - 3 * self._timing.tick_s
+        return any(max(self.lanes[each.lane].told_s, each.asked_s) < long_ago_s for each in self.claims.values())
 
     def add(self, claim: Claim) -> None:
         if not self.claims:
             self.fed_s = claim.asked_s
+            if claim.asked_s - self._arrived_s > 2 * self.round_trip_s + self._timing.queue_s:
+                self._ramp_until_s = claim.asked_s + RAMP_ROUND_TRIPS * self.round_trip_s
         self.claims[claim.serial] = claim
         self._debt_bytes += claim.left_bytes
 
@@ -123,6 +203,8 @@ class Inlet:
         """A ping that queued behind this link's own data must not widen the window, which would lengthen the queue."""
         round_trip_s = max(0.0, min(now_s - pong.ping_s, self._timing.stall_s))
         self.lag_s = min(pong.lag_s, self._timing.most_lag_s)
+        for number in pong.frames.keys() & self.lanes.keys():
+            self.lanes[number].owed = self.lanes[number].owed or (pong.frames[number], now_s)
         if self._flushing_s is not None and pong.ping_s >= self._flushing_s:
             self._flushing_s = None
         if pong.ping_s in self._quiet_pings_s:
@@ -144,7 +226,8 @@ class Inlet:
     def look_into_slowness(self, now_s: float) -> bool:
         """Drains a link that seems slow, or returns True if it needs a new connection. Each once a slot at most."""
         hint_bps, pace_bps = self.meter.hint_bps(now_s) or math.inf, 8 * self.bytes_per_s
-        if hint_bps < CRAWLING * pace_bps and now_s - self._renewed_s > self._settings.slot_s:
+        outgrown = hint_bps < SLOW * pace_bps and any(2 * lane.streams <= self.streams for lane in self.lanes.values())
+        if (outgrown or hint_bps < CRAWLING * pace_bps) and now_s - self._renewed_s > self._settings.slot_s:
             self._renewed_s = self._drained_s = now_s
             return True
         if hint_bps < SLOW * pace_bps and now_s - self._drained_s > self._settings.slot_s:
@@ -175,6 +258,8 @@ class Inlet:
 
     def is_clogged(self, now_s: float) -> bool:
         """Pieces that an outage has trapped in the sender's kernel would cross later, closed link or not."""
+        if any(lane.wedged for lane in self.lanes.values()):
+            return True
         if self._flushing_s is None or not self._should_be_empty:
             return False
         return now_s - max(self.heard_s, self._flushing_s) > self._timing.stall_s / 2

@@ -18,6 +18,14 @@ class HangUp(Struct, frozen=True):
     neighbour: str
 
 
+class OpenLane(Struct, frozen=True):
+    """Give the connection to the neighbour this lane. Asks for it may follow at once."""
+
+    neighbour: str
+    lane: int
+    streams: int
+
+
 class Land(Struct, frozen=True):
     """Put the directory tree in place, or make sure that it still is, and then call `landing_ended`."""
 
@@ -51,4 +59,4 @@ class Scheduled(Struct, frozen=True):
     size_bytes: int
 
 
-Instruction: TypeAlias = Send | HangUp | Land | Free | Reoffer | LastCall | Scheduled
+Instruction: TypeAlias = Send | HangUp | OpenLane | Land | Free | Reoffer | LastCall | Scheduled

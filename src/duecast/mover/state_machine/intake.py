@@ -13,8 +13,8 @@ from duecast.model.errors import Invalid
 from duecast.model.orders import Fetch, Pull, rate_at
 from duecast.model.settings import Settings
 from duecast.mover.protocol import MANIFEST, Ask, Cancel, Have, Pace, Pong, ToSender, Watch
-from duecast.mover.state_machine.inlet import LOSS, Inlet
-from duecast.mover.state_machine.instructions import HangUp, Instruction, Send
+from duecast.mover.state_machine.inlet import LOSS, Inlet, Lane
+from duecast.mover.state_machine.instructions import HangUp, Instruction, OpenLane, Send
 from duecast.mover.state_machine.picker import ANY, Picker
 from duecast.mover.state_machine.pulse import Pulse
 from duecast.mover.state_machine.stock import Claim, Stock, as_chunks, is_small
@@ -28,10 +28,15 @@ LAG_FADE = 0.97
 
 class Intake:
     def __init__(
-        self, neighbours: list[str], settings: Settings, stocks: dict[str, Stock], out: list[Instruction], now_s: float
+        self,
+        neighbours: dict[str, int],
+        settings: Settings,
+        stocks: dict[str, Stock],
+        out: list[Instruction],
+        now_s: float,
     ) -> None:
         self._settings, self._timing, self._stocks, self._out = settings, Timing(settings), stocks, out
-        self.inlets = {name: Inlet(name, settings, self._timing, now_s) for name in neighbours}
+        self.inlets = {name: Inlet(name, rate, settings, self._timing, now_s) for name, rate in neighbours.items()}
         self.pulse = Pulse(settings.silence_s / 2, now_s)
         self.room_bytes = 0
         """How much more the store can take."""
@@ -53,9 +58,9 @@ class Intake:
         inlet = self.inlets[neighbour]
         inlet.reset(connected=True)
         inlet.heard_s = now_s
+        self._send(inlet, inlet.ping(now_s))  # first, since the round trip decides how many streams a lane gets
         self._watch(inlet)
         self._tell_rate(inlet)
-        self._send(inlet, inlet.ping(now_s))
 
     def disconnected(self, neighbour: str) -> None:
         inlet = self.inlets[neighbour]
@@ -71,14 +76,25 @@ class Intake:
             inlet.picker.wake(have.dataset, ANY if before is None else gained)
 
     def piece(
-        self, neighbour: str, serial: int, size_bytes: int, *, last: bool, sent_s: float, now_s: float
+        self,
+        neighbour: str,
+        serial: int,
+        size_bytes: int,
+        *,
+        last: bool,
+        sent_s: float,
+        now_s: float,
+        age_s: float = 0.0,
+        held_up: bool = False,
     ) -> Claim | None:
-        """Returns the claim that the piece belongs to, if it still stands. After the last piece, call `settled`."""
+        """Returns the claim that the piece belongs to, if it still stands. After the last piece, call `settled`.
+
+        It arrived `age_s` ago. `sent_s` and `held_up` are from its last frame.
+        """
         inlet = self._heard(neighbour, now_s)
         inlet.fed_s = now_s
-        inlet.slot_bytes += size_bytes
         self.received_bytes += size_bytes
-        inlet.meter.piece(size_bytes, sent_s, now_s)
+        inlet.piece(size_bytes, sent_s, now_s - age_s, held_up=held_up)
         if (claim := inlet.claims.get(serial)) is None:
             return None
         if self.pulse.paused_since(claim.asked_s, now_s):
@@ -97,18 +113,23 @@ class Intake:
 
     def refused(self, neighbour: str, serial: int, now_s: float) -> None:
         if claim := self._heard(neighbour, now_s).claims.get(serial):
-            if claim.offset > claim.resumed_bytes or claim.chunk == MANIFEST:
-                claim.stock.received_bytes.pop(claim.chunk, None)
+            claim.stock.received_bytes.pop(claim.chunk, None)
             self.shun(claim, now_s)
             self._release(claim)
 
     def ponged(self, neighbour: str, pong: Pong, now_s: float) -> None:
         self._heard(neighbour, now_s).pong(pong, now_s)
 
-    def filler(self, neighbour: str, size_bytes: int, last: bool, now_s: float) -> None:
+    def filler(self, neighbour: str, size_bytes: int, last: bool, now_s: float, age_s: float = 0.0) -> None:
         inlet = self._heard(neighbour, now_s)
         inlet.fed_s = now_s
-        inlet.filler(size_bytes, last, now_s)
+        inlet.filler(size_bytes, last, now_s - age_s)
+
+    def restart(self, neighbour: str, serial: int) -> None:
+        """The bytes from which this ask was to go on are no longer at hand."""
+        if claim := self.inlets[neighbour].claims.get(serial):
+            claim.stock.received_bytes.pop(claim.chunk, None)
+            self._cancel(claim)
 
     # What the store does.
 
@@ -117,12 +138,6 @@ class Intake:
         claim.stock.coming &= ~as_chunks(claim.chunk)
         if claim.chunk == MANIFEST or claim.stock.lacks(claim.chunk):
             self.wake(claim.stock.dataset.id, as_chunks(claim.chunk))
-
-    def not_listening(self, neighbour: str, now_s: float) -> None:
-        """The link is not being read, for want of memory. Its silence is no fault of the neighbour's."""
-        inlet = self._heard(neighbour, now_s)
-        inlet.fed_s = now_s
-        inlet.distrust(now_s)
 
     def shun(self, claim: Claim, now_s: float) -> None:
         """The neighbour did not deliver this chunk intact."""
@@ -170,10 +185,15 @@ class Intake:
                 inlet.picker = Picker(inlet.pull.fetches, current_round)
             if not inlet.connected:
                 continue
+            if inlet.is_busy(now_s):  # its silence is no fault of the neighbour's
+                inlet.fed_s = now_s
+                inlet.distrust(now_s)
             self._expire(inlet, now_s)
             if inlet.wants_ping(now_s):
                 self._send(inlet, inlet.ping(now_s))
             if probe := inlet.probe(slot):
+                for lane in range(inlet.width):
+                    self._open(inlet, lane)
                 self._send(inlet, probe)
             silent = inlet.silent_s(now_s) > self._settings.silence_s or inlet.is_clogged(now_s)
             if silent or (inlet.needed and inlet.look_into_slowness(now_s)):
@@ -186,14 +206,16 @@ class Intake:
         for inlet in stirred.values():
             if inlet.draining and not inlet.claims:
                 self._send(inlet, inlet.ping(now_s))
-            while (
-                inlet.picker.awake and inlet.has_room(self.lag_s + inlet.lag_s, now_s) and self._ask_next(inlet, now_s)
-            ):
+            if inlet.round_trip_s and inlet.pull.fetches and inlet.rate_bps:  # its handshakes need not wait for an ask
+                self._open(inlet, 0)
+            while inlet.picker.awake and self._ask_next(inlet, now_s):
                 pass
 
     def _ask_next(self, inlet: Inlet, now_s: float) -> bool:
+        if (lane := inlet.lane_with_room(self.lag_s + inlet.lag_s, now_s)) is None:
+            return False
         # The room that lag adds is for due bookings alone, so that they never queue behind much work ahead.
-        due_only = self.disk_behind or not inlet.has_room(0.0, now_s)
+        due_only = self.disk_behind or inlet.lane_with_room(0.0, now_s) is None
         picked = inlet.picker.pick(lambda fetch: self._first_available(inlet, fetch), due_only=due_only)
         if picked is None:
             return False
@@ -206,14 +228,24 @@ class Intake:
             return False
         if overdue := self._claims.get(picked):
             self._cancel(overdue)
+        if inlet.is_fast:
+            stock.received_bytes.pop(chunk, None)
         offset = stock.received_bytes.get(chunk, 0)
-        due_s = now_s + self._timing.stall_s + 3 * (inlet.asked_bytes + size_bytes - offset) / inlet.bytes_per_s
-        claim = Claim(next(self._serials), inlet.neighbour, stock, chunk, now_s, due_s, offset, size_bytes, offset)
+        claim = Claim(next(self._serials), inlet.neighbour, stock, chunk, now_s, 0.0, offset, size_bytes, offset, lane)
+        if overdue and overdue.offset > offset:  # or two slow links could take it from each other for ever
+            claim.patience = 2 * overdue.patience
+        claim.due_s = now_s + self._timing.stall_s + claim.patience * inlet.wait_s(lane, claim.left_bytes)
+        self._open(inlet, lane)
         self._claims[picked] = claim
         inlet.add(claim)
         stock.coming |= as_chunks(chunk)
-        self._send(inlet, Ask(claim.serial, picked[0], chunk, offset))
+        self._send(inlet, Ask(claim.serial, picked[0], chunk, offset, lane))
         return True
+
+    def _open(self, inlet: Inlet, lane: int) -> None:
+        if lane not in inlet.lanes:
+            inlet.lanes[lane] = Lane(inlet.streams)
+            self._out.append(OpenLane(inlet.neighbour, lane, inlet.streams))
 
     def _small_under_way(self) -> int:
         asked = (is_small(claim.stock, claim.chunk) for claim in self._claims.values() if not claim.overdue)

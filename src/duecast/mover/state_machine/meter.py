@@ -31,10 +31,12 @@ class Meter:
         self._least_delay_s = math.inf  # includes the offset between the clocks
         self._arrived_s = self._based_s = -math.inf
 
-    def piece(self, size_bytes: int, sent_s: float, now_s: float) -> None:
+    def piece(self, size_bytes: int, sent_s: float, now_s: float, slack_s: float = 0.0) -> None:
+        """`slack_s` is how late it may be for other reasons than a queue."""
+        now_s = max(now_s, self._arrived_s)  # several lanes report a little out of order
         self._least_delay_s = min(self._least_delay_s + (now_s - self._based_s) * DRIFT, now_s - sent_s)
         self._based_s = now_s
-        if sent_s + self._least_delay_s <= self._arrived_s:
+        if sent_s + self._least_delay_s + slack_s <= self._arrived_s:
             self._count(size_bytes, self._arrived_s, now_s)
         self._arrived_s = now_s
 

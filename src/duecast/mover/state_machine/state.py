@@ -83,7 +83,7 @@ class MoverCore:
         self.orders: Orders | None = None
         self.last_calls = LastCalls(settings, self.stocks)
         self._out: list[Instruction] = []
-        self.intake = Intake(list(neighbours), settings, self.stocks, self._out, now_s)
+        self.intake = Intake(neighbours, settings, self.stocks, self._out, now_s)
         self.readers = Readers()
         self.turns = Turns(self._due_s, self.timing.blocked_s)
         self.space, self.speedometer = StoreSpace(), Speedometer()

@@ -79,6 +79,9 @@ class Claim:
     size_bytes: int
     """For the manifest, an estimate."""
     offset: int
+    lane: int = 0
+    patience: int = 3
+    """It is overdue once it has taken this many times as long as it should."""
     overdue: bool = False
     """Any other link may take it over. Until one does it goes on, so a sole holder is never given up."""
 

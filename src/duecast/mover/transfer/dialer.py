@@ -1,4 +1,4 @@
-"""Opens and ends a mover's WebSockets. The other end must show the certificate of the daemon that was meant."""
+"""Opens and ends a mover's connections. The other end must show the certificate of the daemon that was meant."""
 
 import asyncio
 import contextlib
@@ -11,10 +11,11 @@ from aiohttp import ClientSession, ClientWebSocketResponse, web
 from yarl import URL
 
 from duecast.config import Cluster, split_address
-from duecast.mover.protocol import MAX_FRAME_BYTES
-from duecast.mover.transfer.link import PATH, LinkSocket
+from duecast.model.errors import ungrouped
+from duecast.mover.protocol import MAX_MESSAGE_BYTES
+from duecast.mover.state_machine.timing import Timing
+from duecast.mover.transfer.lanes import Terms
 from duecast.net import patches, tls
-from duecast.net.sockets import connect
 from duecast.net.tasks import at_most
 
 MAX_ORDERS_BYTES = 64 << 20
@@ -26,21 +27,35 @@ class Dialer:
         self._context = tls.client_context(cluster.certificates, ("site", self._site))
         self._query = {} if mover == self._site else {"mover": mover}
 
-    async def link(self, peer: str) -> LinkSocket:
-        address, identity = self._locate(peer)
-        link = LinkSocket(identity, str(URL.build(path=PATH, query=self._query)))
-        async with asyncio.timeout(self._cluster.settings.silence_s):
-            await connect(address, self._context, identity, link)
-            try:
-                await link.opened()
-            except asyncio.CancelledError:
-                link.abort()
-                raise
-        return link
+    def terms(self, peer: str) -> Terms:
+        cluster, settings = self._cluster, self._cluster.settings
+        return Terms(
+            cluster.certificates, self._site, cluster.site_of(peer), Timing(settings).tick_s, settings.silence_s
+        )
+
+    async def streams(self, messages: ClientWebSocketResponse, preface: bytes, count: int) -> list[socket.socket]:
+        """Opens bare connections to where a link's WebSocket leads."""
+        loop, address = asyncio.get_running_loop(), messages.get_extra_info("peername")
+        if address is None:
+            raise ConnectionResetError("the neighbour hung up")
+
+        async def connect(stream: socket.socket) -> None:
+            stream.setblocking(False)
+            await loop.sock_connect(stream, address)
+            await loop.sock_sendall(stream, preface)
+
+        with contextlib.ExitStack() as unless_done, ungrouped(OSError):
+            family = socket.AF_INET6 if ":" in address[0] else socket.AF_INET
+            streams = [unless_done.enter_context(socket.socket(family)) for _ in range(count)]
+            async with asyncio.timeout(2 * self._cluster.settings.silence_s), asyncio.TaskGroup() as calls:
+                for stream in streams:
+                    calls.create_task(connect(stream))
+            unless_done.pop_all()
+        return streams
 
     async def neighbour(self, peer: str, path: str) -> ClientWebSocketResponse:
         address, identity = self._locate(peer)
-        return await self._open(address, path, identity, MAX_FRAME_BYTES)
+        return await self._open(address, path, identity, MAX_MESSAGE_BYTES)
 
     async def controller(self, name: str, through: tuple[str, int] | None = None) -> ClientWebSocketResponse:
         """Through a neighbour only the leader accepts. Directly any does, and lets us wait until it leads."""
@@ -69,20 +84,18 @@ def is_acknowledged(connection: ClientWebSocketResponse) -> bool:
     return False
 
 
-def leave_nothing_behind(connection: LinkSocket | ClientWebSocketResponse | web.WebSocketResponse) -> None:
+def leave_nothing_behind(connection: ClientWebSocketResponse | web.WebSocketResponse) -> None:
     """When it is closed, be it by our death, the kernel drops what is queued, and does not go on sending it."""
     with contextlib.suppress(OSError, AttributeError):  # as in `cut`
         if raw := connection.get_extra_info("socket"):
             raw.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
 
 
-async def cut(connection: LinkSocket | ClientWebSocketResponse | web.WebSocketResponse) -> None:
+async def cut(connection: ClientWebSocketResponse | web.WebSocketResponse) -> None:
     """Ends a connection without waiting for a peer that may be gone, and drops what is still queued for it."""
     leave_nothing_behind(connection)
     with contextlib.suppress(OSError, AttributeError):  # the latter is how a TLS transport says that it is closed
         if raw := connection.get_extra_info("socket"):
             raw.shutdown(socket.SHUT_RDWR)
-    if isinstance(connection, LinkSocket):
-        connection.abort()
-    elif isinstance(connection, ClientWebSocketResponse) or connection.prepared:  # or it left during the handshake
+    if isinstance(connection, ClientWebSocketResponse) or connection.prepared:  # or it left during the handshake
         await at_most(0.1, connection.close())

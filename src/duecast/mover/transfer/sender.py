@@ -1,256 +1,165 @@
-"""The sending end of one link: tells the neighbour what is here, and sends what it asks for, paced and verified."""
+"""The sending end of one link: carries out what its `Outlet` decides, and passes on what its lanes report."""
 
 import asyncio
 import logging
 import math
-import os
+import socket
 import time
+from collections import defaultdict
 from collections.abc import Iterator
-from concurrent.futures import ThreadPoolExecutor
 from functools import partial
+from typing import NamedTuple
 
 from aiohttp import WSMsgType, web
 
-from duecast.model.chunks import MAX_CHUNKS, Chunks, runs
-from duecast.model.errors import Invalid
 from duecast.mover import protocol
-from duecast.mover.protocol import MANIFEST, Ask, Cancel, Filler, Have, Pace, Piece, Ping, Pong, Probe, Refusal, Watch
-from duecast.mover.state_machine.pacer import Pacer, catch_up_s
-from duecast.mover.storage.interface import BLOCK_BYTES, Copy, Damaged
-from duecast.mover.storage.keeper import Keeper, on
-from duecast.mover.transfer.link import send_frame
+from duecast.mover.protocol import MANIFEST, MAX_STREAMS, ToReceiver, lanes_for
+from duecast.mover.state_machine.inlet import FAST_BPS
+from duecast.mover.state_machine.outlet import Drop, Grant, Outlet
+from duecast.mover.state_machine.pacer import Pacer
+from duecast.mover.storage.interface import Copy, Damaged, Source
+from duecast.mover.storage.keeper import Keeper
+from duecast.mover.transfer.lanes import APART, Progress, Read, SendingLane, Terms, Unserved
 from duecast.mover.transfer.wire import Wire
+from duecast.mover.workers import Worker
 from duecast.net.tasks import first_to_end
 
 log = logging.getLogger(__name__)
 
-PROBE_PIECES = 24
-PIECES_BYTES = 24 << 20
-"""One piece for each of a site's links, together. Large pieces save CPU, but a mover holds several for every link."""
-MANY_FILES, TINY_FILE_BYTES = 100, 16_000
-PIECE_FIELDS_BYTES = 27
-"""What a piece's message has besides its data."""
+MAX_UNSENT = 1 << 18
 
 
-def _has_tiny_files(copy: Copy, chunk: int) -> bool:
-    """Whether the chunk must be gathered from so many files that opening them is most of the work."""
-    manifest, dataset = copy.manifest, copy.stored.dataset
-    pack_offset = dataset.size_bytes - manifest.listing_bytes - manifest.pack_bytes
-    packed_files = manifest.files - len(manifest.segments)
-    is_tiny = packed_files > MANY_FILES and manifest.pack_bytes < packed_files * TINY_FILE_BYTES
-    return copy.stored.kept and is_tiny and (chunk + 1) * dataset.chunk_bytes > pack_offset
+class _Manifest(NamedTuple):
+    data: bytes
+
+    @property
+    def size_bytes(self) -> int:
+        return len(self.data)
+
+    def read(self, offset: int = 0) -> Iterator[bytes]:
+        yield self.data[offset:]
+
+
+def _source(copy: Copy, chunk: int) -> Source:
+    return _Manifest(copy.manifest.encode()) if chunk == MANIFEST else copy.source(chunk)
 
 
 class Sender:
-    """Lives as long as one connection. The pacer outlives it, so that connecting again earns nothing."""
+    """Lives as long as one connection."""
 
-    def __init__(
-        self,
-        neighbour: str,
-        request: web.Request,
-        socket: web.WebSocketResponse,
-        keeper: Keeper,
-        pacer: Pacer,
-        links: int,
-    ) -> None:
-        """`links` is how many the busier of the two sites has."""
-        self._largest_bytes = max(BLOCK_BYTES, min(PIECES_BYTES // links, protocol.MAX_PIECE_BYTES))
-        self._neighbour, self._socket, self._keeper, self._pacer = neighbour, socket, keeper, pacer
-        self._request, self._core, self._wire = request, keeper.core, Wire(socket.get_extra_info("socket"))
-        self._told_bps = self._probe_bps = 0
-        self._asks: dict[int, tuple[Ask, float]] = {}
-        self._watched: dict[str, Chunks | None] = {}  # what the neighbour has been told of each
-        self._untold: set[str] = set()
-        self._asked, self._changed, self._probed, self._ended = (asyncio.Event() for _ in range(4))
-        self._turn = asyncio.Lock()
+    def __init__(self, peer: str, messages: web.WebSocketResponse, keeper: Keeper, pacer: Pacer, terms: Terms) -> None:
+        self._messages, self._keeper, self._terms = messages, keeper, terms
+        self._nominal_bps = keeper.core.nominal_bps[peer]
+        self._outlet, self._wire = (
+            Outlet(peer, keeper.core, pacer, self._size_of),
+            Wire(messages.get_extra_info("socket")),
+        )
+        self._streams: defaultdict[int, list[socket.socket]] = defaultdict(list)  # of lanes that still lack some
+        self._begun: set[int] = set()
+        self._ready: asyncio.Queue[int] = asyncio.Queue()
+        self._lanes: dict[int, Worker] = {}
+        self._unsent: asyncio.Queue[ToReceiver] = asyncio.Queue()
+        self._timer: asyncio.TimerHandle | None = None
+        self._ended = asyncio.Event()
 
     async def run(self) -> None:
-        await first_to_end(self._listen(), self._tell(), self._serve(), self._probe(), self._ended.wait())
+        try:
+            await first_to_end(self._listen(), self._speak(), self._start_lanes(), self._ended.wait())
+        finally:
+            self.end()
+            for lane in self._lanes.values():
+                lane.close()
+            for streams in self._streams.values():
+                for stream in streams:
+                    stream.close()
 
     def end(self) -> None:
         self._ended.set()
 
+    def attach(self, stream: socket.socket, lane: int, streams: int) -> None:
+        """Takes over a stream that the neighbour has opened."""
+        fits = lane < lanes_for(self._nominal_bps) and 0 < streams <= MAX_STREAMS
+        if self._ended.is_set() or lane in self._begun or not fits:
+            return stream.close()
+        self._streams[lane].append(stream)
+        if len(self._streams[lane]) >= streams:
+            self._begun.add(lane)
+            self._ready.put_nowait(lane)
+        return None
+
     def notice(self, dataset: str) -> None:
-        if dataset in self._watched:
-            self._untold.add(dataset)
-            self._changed.set()
+        if self._outlet.notice(dataset):
+            self._act_at(0.0)
 
     def reoffer(self) -> None:
-        self._untold.update(self._watched)
-        self._changed.set()
+        self._outlet.reoffer()
+        self._act_at(0.0)
 
-    def _copy_of(self, dataset: str) -> Copy | None:
-        """To a neighbour that has no order for a dataset, this site has nothing of it."""
-        return self._keeper.copies.get(dataset) if self._core.readers.allow(self._neighbour, dataset) else None
-
-    async def _send(self, message: protocol.ToReceiver) -> None:
-        head, tail = protocol.encode_apart(message)
-        if not isinstance(message, Piece | Filler):  # those are paid for beforehand
-            self._charge(self._wire.size_bytes(len(head)))
-        await send_frame(self._request, head, tail)
-
-    def _charge(self, wire_bytes: int) -> None:
-        self._pacer.charge(wire_bytes * self._core.settings.payload_share, time.monotonic())
-
-    def _cost_bytes(self, size_bytes: int) -> float:
-        """A piece costs more than its size if its headers need more of the link than `payload_share` leaves them."""
-        return max(
-            size_bytes, self._wire.size_bytes(size_bytes + PIECE_FIELDS_BYTES) * self._core.settings.payload_share
-        )
+    def charge(self, wire_bytes: int) -> None:
+        self._outlet.charge(wire_bytes, time.monotonic())
 
     async def _listen(self) -> None:
-        async for frame in self._socket:
-            if frame.type == WSMsgType.ERROR:
+        async for frame in self._messages:
+            if frame.type == WSMsgType.ERROR or self._unsent.qsize() > MAX_UNSENT:
                 return
-            match message := protocol.decode(protocol.TO_SENDER, frame.data):
-                case Ask(serial):
-                    self._asks[serial] = message, time.monotonic()
-                    self._asked.set()
-                case Cancel(serial):
-                    self._asks.pop(serial, None)
-                case Watch(start, stop):
-                    self._watch(start, stop)
-                case Pace(rate_bps):
-                    self._told_bps = rate_bps
-                case Probe(rate_bps):
-                    self._probe_bps = min(rate_bps, self._core.nominal_bps[self._neighbour])
-                    self._probed.set()
-                case Ping(sent_s):
-                    await self._send(Pong(sent_s, time.monotonic(), self._core.intake.lag_s))
-            if len(self._asks) > protocol.MAX_ASKS or len(self._watched) > protocol.MAX_WATCHED:
-                raise Invalid("message", "asks for too much at once")
+            self._outlet.hear(protocol.decode(protocol.TO_SENDER, frame.data), time.monotonic())
+            self.charge(self._wire.take_sent_bytes())
+            self._act()
 
-    def _watch(self, start: tuple[str, ...], stop: tuple[str, ...]) -> None:
-        for dataset in stop:
-            self._watched.pop(dataset, None)
-            self._untold.discard(dataset)
-        for dataset in start:
-            self._watched[dataset] = None
-            self.notice(dataset)
+    async def _speak(self) -> None:
+        while True:
+            await self._messages.send_bytes(protocol.encode(await self._unsent.get()))
 
-    async def _tell(self) -> None:
-        while await self._changed.wait():
-            self._changed.clear()
-            while self._untold:
-                dataset = self._untold.pop()
-                copy, told = self._copy_of(dataset), self._watched[dataset]
-                held = self._core.stocks[dataset].held if copy else None
-                if held != told:
-                    self._watched[dataset] = held
-                    lost = ((0, MAX_CHUNKS),) if told is None else tuple(runs(told & ~(held or 0)))
-                    await self._send(Have(dataset, lost, tuple(runs((held or 0) & ~(told or 0)))))
+    async def _start_lanes(self) -> None:
+        start = partial(self._keeper.threads.workers.start, apart=APART and self._nominal_bps >= FAST_BPS)
+        while True:
+            lane = await self._ready.get()
+            self._lanes[lane] = await start(
+                SendingLane(self._terms), self._streams.pop(lane), partial(self._hear, lane)
+            )
 
-    async def _serve(self) -> None:
-        while await self._asked.wait():
-            self._asked.clear()
-            while self._asks:
-                ask, asked_s = next(iter(self._asks.values()))
-                if not await self._answer(ask, asked_s):
-                    self._asks.pop(ask.serial, None)
-                    await self._send(Refusal(ask.serial))
+    def _hear(self, lane: int, event: Progress | Unserved | ConnectionError | None) -> None:
+        match event:
+            case Progress(frames, finished, packets, resent_bytes, reading_s):
+                self._outlet.progressed(lane, frames, packets, finished=finished)
+                self.charge(resent_bytes)
+                self._keeper.core.intake.lagged(reading_s)
+                self._keeper.threads.jobs.note_transfer(reading_s)
+            case Unserved(ask, error) if not self._ended.is_set():
+                self._outlet.refuse(ask.serial)
+                if copy := self._keeper.copies.get(ask.dataset):
+                    self._note_failure(copy, ask.chunk, error)
+            case _:
+                log.debug("a lane to %s ended: %s", self._terms.neighbour, event)
+                self.end()
+        self._act()
 
-    async def _answer(self, ask: Ask, asked_s: float) -> bool:
-        """Returns False if it must be refused."""
-        copy = self._copy_of(ask.dataset)
-        if copy is None:
-            return False
-        if ask.chunk == MANIFEST:
-            manifest = copy.manifest.encode()
-            return await self._stream(ask, asked_s, iter([manifest]), len(manifest), self._keeper.threads.read)
-        if self._core.stocks[ask.dataset].lacks(ask.chunk):
-            return False
-        return await self._stream_chunk(ask, asked_s, copy)
-
-    async def _stream_chunk(self, ask: Ask, asked_s: float, copy: Copy) -> bool:
-        size_bytes, threads = copy.stored.dataset.bytes_in(1 << ask.chunk), self._keeper.threads
-        try:
-            from_disk = threads.gather if _has_tiny_files(copy, ask.chunk) else threads.read
-            pool = threads.bucket if copy.in_bucket else from_disk
-            blocks = copy.read(ask.chunk, self._piece_bytes(self._bytes_per_s(time.monotonic())))
-            return await self._stream(ask, asked_s, blocks, size_bytes, pool)
-        except Damaged as damage:
-            log.info("not serving chunk %d of %s: %s", ask.chunk, copy.stored.dataset.folder, damage)
-            await asyncio.shield(self._keeper.spawn(self._keeper.discard(copy, 1 << ask.chunk)))
-        except ConnectionError:
-            raise
-        except OSError as error:
+    def _note_failure(self, copy: Copy, chunk: int, error: Damaged | OSError) -> None:
+        if isinstance(error, Damaged):
+            log.info("not serving chunk %d of %s: %s", chunk, copy.stored.dataset.folder, error)
+            self._keeper.spawn(self._keeper.discard(copy, 1 << chunk))
+        else:
             self._keeper.failed("read", copy, error)
-        return False
 
-    async def _stream(
-        self, ask: Ask, asked_s: float, blocks: Iterator[bytes], size_bytes: int, pool: ThreadPoolExecutor
-    ) -> bool:
-        """The start of a resumed chunk is read too, for its hash, but is not sent."""
-        if ask.offset >= size_bytes:
-            return False
-        read_bytes = 0
-        while read_bytes < size_bytes and ask.serial in self._asks:
-            before_s = time.monotonic()
-            with self._keeper.threads.jobs.transferring():
-                block = await on(pool, partial(next, blocks, b""))
-            self._core.intake.lagged(time.monotonic() - before_s)
-            rest = memoryview(block)[max(0, ask.offset - read_bytes) :]
-            read_bytes += len(block)
-            while rest and ask.serial in self._asks:
-                paid_bytes = await self._pay(len(rest), asked_s)
-                if paid_bytes and ask.serial in self._asks:
-                    piece, rest = rest[:paid_bytes], rest[paid_bytes:]
-                    last = read_bytes == size_bytes and not rest
-                    if last:
-                        del self._asks[ask.serial]
-                    await self._send(Piece(ask.serial, time.monotonic(), last, piece))
-        return True
+    def _size_of(self, dataset: str, chunk: int) -> int:
+        copy = self._keeper.copies.get(dataset)
+        if copy is None:
+            return 0
+        return len(copy.manifest.encode()) if chunk == MANIFEST else copy.stored.dataset.bytes_in(1 << chunk)
 
-    def _bytes_per_s(self, now_s: float) -> float:
-        rate_bps = min(self._told_bps, self._core.serve_bps(self._neighbour, now_s))
-        return rate_bps * self._core.settings.payload_share / 8
+    def _act(self) -> None:
+        if self._ended.is_set():
+            return
+        for step in self._outlet.drain(time.monotonic()):
+            if isinstance(step, Grant) and (ask := step.start) and (copy := self._keeper.copies.get(ask.dataset)):
+                self._lanes[step.lane].send(Read(ask, _source(copy, ask.chunk)))
+            if isinstance(step, Grant | Drop):
+                self._lanes[step.lane].send(step)
+            else:
+                self._unsent.put_nowait(step)
+        self._act_at(self._outlet.wake_s)
 
-    def _piece_bytes(self, bytes_per_s: float) -> int:
-        return max(1, min(int(bytes_per_s * self._core.timing.piece_s), self._largest_bytes))
-
-    async def _pay(self, wanted_bytes: int, asked_s: float) -> int:
-        """Returns how much may be sent now: one piece, or nothing if the rate has held it up for a while."""
-        core = self._core
-        async with self._turn:
-            for _ in range(3):
-                self._charge(self._wire.take_resent_bytes())
-                now_s = time.monotonic()
-                bytes_per_s = self._bytes_per_s(now_s)
-                largest_bytes = self._piece_bytes(bytes_per_s)
-                size_bytes = math.ceil(wanted_bytes / math.ceil(wanted_bytes / largest_bytes))
-                size_bytes = min(wanted_bytes, size_bytes + self._wire.spare_bytes(size_bytes + PIECE_FIELDS_BYTES))
-                slot_start_s = now_s - core.leader_s(now_s) % core.settings.slot_s
-                cost_bytes = self._cost_bytes(size_bytes)
-                back_s = catch_up_s(core.intake.lag_s, core.settings.chunk_bytes, core.nominal_bps[self._neighbour])
-                wait_s = self._pacer.pay(cost_bytes, bytes_per_s, max(asked_s, slot_start_s), now_s, back_s)
-                if not wait_s:
-                    return size_bytes
-                await asyncio.sleep(min(wait_s, 2 * core.timing.piece_s))
-        return 0
-
-    async def _probe(self) -> None:
-        while await self._probed.wait():
-            probe_s = self._core.timing.probe_s
-            burst_bytes = self._probe_bps * self._core.settings.payload_share / 8 * probe_s
-            pieces = max(PROBE_PIECES, math.ceil(burst_bytes / protocol.MAX_PIECE_BYTES))
-            filler = memoryview(os.urandom(int(burst_bytes / pieces)))
-            paid = await self._save_up(len(filler) * pieces) or await self._save_up(len(filler) * pieces)
-            self._probed.clear()
-            if not paid:
-                continue
-            async with self._turn:
-                start_s = time.monotonic()
-                for number in range(1, pieces + 1):
-                    await self._send(Filler(number == pieces, filler))
-                    await asyncio.sleep(start_s + probe_s * number / pieces - time.monotonic())
-
-    async def _save_up(self, size_bytes: int) -> bool:
-        """A probe is paid for in full, in the slot in which it goes. Returns False at the end of a slot that cannot."""
-        core, start_s = self._core, time.monotonic()
-        end_s = start_s + core.settings.slot_s - core.leader_s(start_s) % core.settings.slot_s
-        while time.monotonic() < end_s - core.timing.probe_s:
-            if size_bytes <= 0:
-                return True
-            size_bytes -= await self._pay(size_bytes, start_s)
-        await asyncio.sleep(end_s - time.monotonic())
-        return False
+    def _act_at(self, wake_s: float) -> None:
+        if self._timer:
+            self._timer.cancel()
+        self._timer = asyncio.get_running_loop().call_at(wake_s, self._act) if wake_s < math.inf else None

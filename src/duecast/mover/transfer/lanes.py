@@ -1,0 +1,519 @@
+"""The two workers at the ends of a lane. They read, hash, encrypt and write, and decide nothing.
+
+One TCP stream cannot fill a long path, since a stock kernel lets it have only a few megabytes in flight. Nor may each
+stream carry a chunk of its own, for then a chunk would take many times as long as the plan allows. So a lane carries
+one chunk at a time, in numbered frames, each on whichever stream is free. Both ends keep one frame for each stream, and
+that is all the memory that a lane needs. A worker blocks on the store, but never on a single stream.
+"""
+
+import math
+import select
+import socket
+import ssl
+import struct
+import time
+from collections import deque
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
+from dataclasses import dataclass
+from functools import lru_cache
+from pathlib import Path
+from threading import Semaphore
+from typing import Any, NamedTuple, TypeAlias
+
+from duecast.model.errors import Invalid
+from duecast.mover.protocol import FILLER, FRAME_HEADER, MAX_FRAME_BYTES, Ask, Frame
+from duecast.mover.state_machine.outlet import Drop, Grant
+from duecast.mover.state_machine.packets import Packets
+from duecast.mover.storage.interface import Damaged, Sink, Source
+from duecast.mover.transfer.wire import Wire
+from duecast.mover.workers import Channel
+from duecast.net import tls
+
+APART = False
+"""Until sources and sinks can be pickled."""
+MAX_COMMITS = 256
+"""With this many chunks waiting to be synced, a lane is not read until the disk has caught up."""
+_HEADER_BYTES = FRAME_HEADER.size
+_NOT_NOW = ssl.SSLWantReadError, ssl.SSLWantWriteError
+
+
+class Terms(NamedTuple):
+    """What a worker needs to know of its link."""
+
+    certificates: Path
+    site: str
+    neighbour: str
+    """A site."""
+    tick_s: float
+    silence_s: float
+
+
+# What a sending lane is told besides Grant and Drop, and what it tells.
+
+
+class Read(NamedTuple):
+    """Comes before an ask's first grant."""
+
+    ask: Ask
+    source: Source
+
+
+class Progress(NamedTuple):
+    frames: int
+    finished: bool
+    """It is done with a grant. If not, it is waiting for the network, or has only just opened."""
+    packets: Packets
+    resent_bytes: int
+    reading_s: float
+
+
+class Unserved(NamedTuple):
+    ask: Ask
+    error: Damaged | OSError
+
+
+# What a receiving lane is told besides Drop, and what it tells.
+
+
+class Expect(NamedTuple):
+    serial: int
+    chunk: tuple[str, int]
+    """With its dataset."""
+    sink: Sink | OSError | None
+    """Or why there is none. None for a manifest, which is handed over whole."""
+    offset: int
+    limit_bytes: int
+
+
+class Arrived(NamedTuple):
+    """A piece. After the last of a chunk comes `Finished`."""
+
+    size_bytes: int
+    last_frame: Frame
+    arrived_s: float
+
+
+class Finished(NamedTuple):
+    """The chunk is verified and durable, unless there is an error."""
+
+    serial: int
+    error: Damaged | OSError | None
+    manifest: bytes
+
+
+class Restart(NamedTuple):
+    """The start of the chunk is not at hand."""
+
+    serial: int
+
+
+class Listening(NamedTuple):
+    """Comes every tick while it expects anything, unless the store holds it up."""
+
+    frames: int
+    quiet_s: float
+    busy_share: float
+    """Of the time since the last, in which it did not wait for the network."""
+    sent_bytes: int
+    """Its acknowledgements."""
+
+
+@dataclass(slots=True)
+class Arrival:
+    """A chunk or a manifest on its way in, over one link or over several in turn."""
+
+    sink: Sink | None
+    manifest: bytearray
+    size_bytes: int = 0
+    error: Damaged | OSError | None = None
+
+    def close(self) -> None:
+        if self.sink:
+            self.sink.close()
+
+
+Arrivals: TypeAlias = dict[tuple[str, int], Arrival]
+"""Lanes that are threads share one. A lane takes an arrival out while it writes to it."""
+
+
+def forget(arrivals: Arrivals, chunk: tuple[str, int]) -> None:
+    if arrival := arrivals.pop(chunk, None):
+        arrival.close()
+
+
+@lru_cache(maxsize=16)
+def _context(certificates: Path, site: str, *, sending: bool, _issued_ns: int) -> ssl.SSLContext:
+    if not sending:
+        return tls.client_context(certificates, ("site", site))
+    context = tls.server_context(certificates, "site", site)
+    context.num_tickets = 0  # nobody would read them
+    return context
+
+
+class _Stream:
+    def __init__(self, secured: ssl.SSLSocket) -> None:
+        self.socket, self.wire, self.descriptor = secured, Wire(secured), secured.fileno()
+        self.buffer = memoryview(bytearray(0))
+        self.start = self.end = 0
+        """The part of the buffer that has yet to be written, or read."""
+        self.frame: Frame | None = None
+
+    def make_room(self, size_bytes: int) -> None:
+        """A slow link has small frames, and so small buffers."""
+        if size_bytes > len(self.buffer):
+            self.buffer = memoryview(bytearray(min(2 * size_bytes, _HEADER_BYTES + MAX_FRAME_BYTES)))
+
+
+class _Lane:
+    """Its last event before it ends is the OSError or Invalid that broke it, if any."""
+
+    _sending: bool
+
+    def __init__(self, terms: Terms) -> None:
+        self._terms, self._frames = terms, 0
+
+    def __call__(self, channel: Channel, sockets: list[socket.socket]) -> None:
+        self._channel, self._poll = channel, select.poll()
+        self._poll.register(channel, select.POLLIN)
+        try:
+            with ExitStack() as stack:
+                for raw in sockets:
+                    stack.enter_context(raw)
+                streams = [_Stream(stack.enter_context(self._wrap(raw))) for raw in sockets]
+                self._streams = {stream.descriptor: stream for stream in streams}
+                self._shake_hands()
+                self._run()
+        except EOFError:
+            pass
+        except (OSError, Invalid) as error:
+            channel.send(ConnectionError(str(error) or "it timed out"))
+
+    def _wrap(self, raw: socket.socket) -> ssl.SSLSocket:
+        certificates, site, neighbour, *_ = self._terms
+        issued_ns = tls.key_pair_paths(certificates, "site", site)[0].stat().st_mtime_ns
+        raw.setblocking(False)
+        raw.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        # When it is closed, be it by our death, the kernel drops what is queued, and does not go on sending it.
+        raw.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+        # What the kernel has taken cannot be held back when the rate falls, nor moved to a faster stream.
+        raw.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, MAX_FRAME_BYTES)
+        name = None if self._sending else tls.identity("site", neighbour)
+        context = _context(certificates, site, sending=self._sending, _issued_ns=issued_ns)
+        return context.wrap_socket(raw, self._sending, do_handshake_on_connect=False, server_hostname=name)
+
+    def _shake_hands(self) -> None:
+        """All at once, since each takes a round trip."""
+        ready, left = list(self._streams.values()), len(self._streams)
+        give_up_s = time.monotonic() + 2 * self._terms.silence_s
+        while True:
+            for stream in ready:
+                try:
+                    stream.socket.do_handshake()
+                except _NOT_NOW as wanted:
+                    is_reading = isinstance(wanted, ssl.SSLWantReadError)
+                    self._poll.register(stream.descriptor, select.POLLIN if is_reading else select.POLLOUT)
+                    continue
+                if tls.peer_name(stream.socket.getpeercert(), "site") != self._terms.neighbour:
+                    raise ConnectionRefusedError("a stream came from another site")
+                self._poll.register(stream.descriptor, 0)
+                left -= 1
+            if not left:
+                return
+            if time.monotonic() > give_up_s:
+                raise TimeoutError
+            ready = self._wait(self._terms.tick_s)
+
+    def _wait(self, limit_s: float | None) -> list[_Stream]:
+        """Returns the streams that are ready, and takes any messages."""
+        ready = []
+        for descriptor, events in self._poll.poll(None if limit_s is None else math.ceil(1000 * limit_s)):
+            if descriptor not in self._streams:
+                self._take_messages()
+            elif events & (select.POLLERR | select.POLLHUP):
+                raise ConnectionResetError("the neighbour hung up")
+            else:
+                ready.append(self._streams[descriptor])
+        return ready
+
+    def _take_messages(self) -> None:
+        for message in self._channel.take():
+            self._take(message)
+
+    def _take(self, message: Any) -> None:
+        raise NotImplementedError
+
+    def _run(self) -> None:
+        raise NotImplementedError
+
+
+class _Reader:
+    """Cuts a source's buffers into frames."""
+
+    def __init__(self, ask: Ask, buffers: Iterator[bytes | memoryview]) -> None:
+        self.ask, self._buffers, self._rest = ask, buffers, memoryview(b"")
+
+    def fill(self, room: memoryview, *, last: bool) -> None:
+        while room:
+            while not self._rest:
+                if (buffer := next(self._buffers, None)) is None:
+                    raise Damaged("it is shorter than it should be")
+                self._rest = memoryview(buffer)
+            size_bytes = min(len(room), len(self._rest))
+            room[:size_bytes] = self._rest[:size_bytes]
+            room, self._rest = room[size_bytes:], self._rest[size_bytes:]
+        if last and (self._rest or any(self._buffers)):  # which also lets the source finish its check
+            raise Damaged("it is longer than it should be")
+
+
+class SendingLane(_Lane):
+    _sending = True
+
+    def __init__(self, terms: Terms) -> None:
+        super().__init__(terms)
+        self._grants: deque[Grant] = deque()
+        self._readers: dict[int, _Reader] = {}
+        self._free: deque[_Stream] = deque()
+        self._delay_s = 0.0  # by which the network has put it behind its grants
+        self._held_up, self._reading_s = False, 0.0
+
+    def _take(self, message: Read | Grant | Drop) -> None:
+        match message:
+            case Read(ask, source):
+                self._readers[ask.serial] = _Reader(ask, _read(source, ask.offset))
+            case Grant():
+                self._grants.append(message)
+            case Drop(_, serial):
+                self._readers.pop(serial, None)
+
+    def _run(self) -> None:
+        self._free.extend(self._streams.values())
+        self._report(finished=False)
+        while True:
+            while not self._grants:
+                self._write_more(None)
+            self._send(self._grants.popleft())
+            self._report(finished=True)
+
+    def _send(self, grant: Grant) -> None:
+        self._delay_s, self._held_up = min(self._delay_s, time.monotonic() - grant.granted_s), False
+        left_bytes = grant.size_bytes
+        while left_bytes:
+            self._wait_for_stream()
+            size_bytes, stream = min(left_bytes, MAX_FRAME_BYTES), self._free[0]
+            left_bytes -= size_bytes
+            last = grant.last and not left_bytes
+            stream.make_room(_HEADER_BYTES + size_bytes)
+            stream.start, stream.end = 0, _HEADER_BYTES + size_bytes
+            if not self._fill(grant.serial, stream.buffer[_HEADER_BYTES : stream.end], last):
+                return
+            ready_s = time.monotonic() - self._delay_s
+            frame = Frame(self._frames % 2**32, grant.serial, size_bytes, not left_bytes, last, self._held_up, ready_s)
+            FRAME_HEADER.pack_into(stream.buffer, 0, *frame)
+            self._frames += 1
+            # Each TLS record is a call to the kernel. Corked, they share segments.
+            stream.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, 1)
+            self._write(self._free.popleft())
+
+    def _fill(self, serial: int, room: memoryview, last: bool) -> bool:
+        if serial == FILLER:
+            room[:] = bytes(len(room))  # not what the buffer last held
+            return True
+        if (reader := self._readers.pop(serial, None)) is None:
+            return False
+        began_s = time.monotonic()
+        try:
+            reader.fill(room, last=last)
+            self._reading_s += time.monotonic() - began_s
+        except (Damaged, OSError) as error:
+            self._channel.send(Unserved(reader.ask, error))
+            return False
+        if not last:
+            self._readers[serial] = reader
+        return True
+
+    def _wait_for_stream(self) -> None:
+        self._write_more(0.0)
+        began_s = told_s = time.monotonic()
+        while not self._free:
+            self._held_up = True
+            self._write_more(self._terms.tick_s)
+            if time.monotonic() - told_s > self._terms.tick_s:
+                told_s = time.monotonic()
+                self._report(finished=False)
+        self._delay_s += time.monotonic() - began_s
+
+    def _write_more(self, limit_s: float | None) -> None:
+        for stream in self._wait(limit_s):
+            self._write(stream)
+
+    def _write(self, stream: _Stream) -> None:
+        try:
+            while stream.start < stream.end:
+                stream.start += stream.socket.write(stream.buffer[stream.start : stream.end])
+        except _NOT_NOW:
+            self._poll.modify(stream.descriptor, select.POLLOUT)
+        else:
+            stream.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, 0)
+            self._poll.modify(stream.descriptor, 0)
+            self._free.append(stream)
+
+    def _report(self, *, finished: bool) -> None:
+        wires = [stream.wire for stream in self._streams.values()]
+        resent_bytes = sum(wire.take_resent_bytes() for wire in wires)
+        self._channel.send(Progress(self._frames, finished, wires[0].packets, resent_bytes, self._reading_s))
+        self._reading_s = 0.0
+
+
+def _read(source: Source, offset: int) -> Iterator[bytes | memoryview]:
+    """Touches the store only when the first buffer is wanted."""
+    yield from source.read(offset)
+
+
+class ReceivingLane(_Lane):
+    _sending = False
+
+    def __init__(self, terms: Terms, shared: Arrivals | None) -> None:
+        super().__init__(terms)
+        self._arrivals, self._is_shared = {} if shared is None else shared, shared is not None
+        self._expected: dict[int, Expect] = {}
+        self._latest_serial = -1
+        self._whole: dict[int, _Stream] = {}  # by the number of the frame that each holds
+        self._piece_bytes = 0
+        self._piece_serial = -1
+
+    def _take(self, message: Expect | Drop) -> None:
+        if isinstance(message, Expect):
+            self._expected[message.serial], self._latest_serial = message, message.serial
+        elif (dropped := self._expected.pop(message.serial, None)) and not self._is_shared:
+            forget(self._arrivals, dropped.chunk)
+
+    def _run(self) -> None:
+        self._room = Semaphore(MAX_COMMITS)
+        self._committer = ThreadPoolExecutor(1, "commit")
+        try:
+            self._listen()
+        finally:
+            for stream in self._streams.values():
+                stream.socket.close()
+            self._committer.shutdown()  # or a chunk that is being synced would have to cross its link again
+
+    def _listen(self) -> None:
+        tick_s = self._terms.tick_s
+        ready = list(self._streams.values())
+        for stream in ready:
+            self._begin_frame(stream)
+        heard_s, told_s, waited_s = time.monotonic(), -math.inf, 0.0
+        while True:
+            for stream in ready:
+                self._read(stream)
+            while holder := self._whole.pop(self._frames % 2**32, None):
+                self._deliver(holder)
+                self._begin_frame(holder)
+                self._read(holder)
+                if time.monotonic() - told_s > tick_s:
+                    break
+            now_s = time.monotonic()
+            heard_s = now_s if ready else heard_s
+            if now_s - told_s >= tick_s:
+                busy_share = 1 - waited_s / (now_s - told_s) if waited_s or self._frames else 0.0
+                sent_bytes = sum(stream.wire.take_sent_bytes() for stream in self._streams.values())
+                self._channel.send(Listening(self._frames, now_s - heard_s, busy_share, sent_bytes))
+                told_s, waited_s = now_s, 0.0
+            has_next = self._frames % 2**32 in self._whole
+            if len(self._whole) == len(self._streams) and not has_next:
+                raise Invalid("frame", "is out of order")
+            ready = self._wait(0.0 if has_next else told_s + tick_s - now_s if self._expected else None)
+            waited_s += time.monotonic() - now_s
+
+    def _begin_frame(self, stream: _Stream) -> None:
+        stream.make_room(_HEADER_BYTES)
+        stream.frame, stream.start, stream.end = None, 0, _HEADER_BYTES
+        self._poll.modify(stream.descriptor, select.POLLIN)
+
+    def _read(self, stream: _Stream) -> None:
+        """As far as the end of one frame."""
+        read: Any = stream.socket.read  # with a buffer it returns a count
+        buffer, start, end = stream.buffer, stream.start, stream.end
+        try:
+            while start < end:
+                if not (count := read(end - start, buffer[start:end])):
+                    raise ConnectionResetError("the neighbour hung up")
+                start += count
+        except _NOT_NOW:
+            stream.start = start
+            return None
+        if stream.frame is None:
+            frame = stream.frame = Frame(*FRAME_HEADER.unpack_from(buffer))
+            if not 0 < frame.size_bytes <= MAX_FRAME_BYTES or not abs(frame.ready_s) <= 1e12:
+                raise Invalid("frame", "is out of range")
+            stream.make_room(frame.size_bytes)
+            stream.start, stream.end = 0, frame.size_bytes
+            return self._read(stream)
+        if self._whole.setdefault(stream.frame.number, stream) is not stream:
+            raise Invalid("frame", "came twice")
+        return self._poll.modify(stream.descriptor, 0)
+
+    def _deliver(self, stream: _Stream) -> None:
+        frame, arrived_s, whole = stream.frame, time.monotonic(), None
+        assert frame
+        self._frames += 1
+        self._take_messages()
+        while frame.serial != FILLER and frame.serial > self._latest_serial:  # the frame has overtaken its Expect
+            (poll := select.poll()).register(self._channel, select.POLLIN)
+            if not poll.poll(1000 * self._terms.silence_s):
+                raise Invalid("frame", "was not asked for")
+            self._take_messages()
+        if expected := self._expected.get(frame.serial):
+            whole = self._write(expected, stream.buffer[: frame.size_bytes], frame)
+        self._piece_bytes = frame.size_bytes + (self._piece_bytes if frame.serial == self._piece_serial else 0)
+        self._piece_serial = -1 if frame.ends_piece else frame.serial
+        if frame.ends_piece:
+            self._channel.send(Arrived(self._piece_bytes, frame, arrived_s))
+        if whole:
+            self._room.acquire()
+            self._committer.submit(self._commit, frame.serial, whole)
+
+    def _write(self, expected: Expect, data: memoryview, frame: Frame) -> Arrival | None:
+        """Returns the arrival once it is whole. One that has failed is read to its end all the same."""
+        serial, chunk, sink, offset, limit_bytes = expected
+        end = offset + len(data)
+        fits = frame.ends_chunk == (end == limit_bytes) or sink is None
+        if end > limit_bytes or not fits or frame.ends_chunk > frame.ends_piece:
+            raise Invalid("frame", "does not fit the chunk that was asked for")
+        if not offset:
+            forget(self._arrivals, chunk)
+            arrival = (
+                Arrival(None, bytearray(), error=sink) if isinstance(sink, OSError) else Arrival(sink, bytearray())
+            )
+        elif not (arrival := self._arrivals.pop(chunk, Arrival(None, bytearray()))).size_bytes >= offset:
+            arrival.close()
+            del self._expected[serial]
+            self._channel.send(Restart(serial))
+            return None
+        new = data[arrival.size_bytes - offset :]  # the link that had it before may have got further than was known
+        arrival.size_bytes += len(new)
+        if sink is None:
+            arrival.manifest += new
+        elif arrival.sink and new and not arrival.error:
+            try:
+                arrival.sink.write(new)
+            except (Damaged, OSError) as error:
+                arrival.error = error
+        if frame.ends_chunk:
+            del self._expected[serial]
+            return arrival
+        self._arrivals[chunk], self._expected[serial] = arrival, expected._replace(offset=end)
+        return None
+
+    def _commit(self, serial: int, arrival: Arrival) -> None:
+        try:
+            if arrival.sink and not arrival.error:
+                arrival.sink.commit()
+        except (Damaged, OSError) as error:
+            arrival.error = error
+        finally:
+            arrival.close()
+        self._channel.send(Finished(serial, arrival.error, bytes(arrival.manifest)))
+        self._room.release()
