@@ -39,6 +39,15 @@ class SharingMover(Mover):
     """Its disk is also its site's other movers'. It sees what they do there a little late."""
 
     def _tick(self) -> None:
+        self._reload()
+        super()._tick()
+
+    def hear(self, message: Orders | float) -> None:
+        """Orders may free a dataset, and a real mover reads that afresh before it deletes it."""
+        self._reload()
+        super().hear(message)
+
+    def _reload(self) -> None:
         for dataset in [
             each for each, stock in self.core.stocks.items() if stock.stored and each not in self.disk.stored
         ]:
@@ -49,7 +58,6 @@ class SharingMover(Mover):
             if dataset not in self.core.stocks or self.core.stocks[dataset].stored != stored:
                 self.core.holds(stored)
                 self._tell_neighbours(dataset)
-        super()._tick()
 
     def _write(self, claim: Claim) -> None:
         stored = self.disk.stored.get(claim.stock.dataset.id)
@@ -136,18 +144,14 @@ class SiteChecker(Checker):
         super().freed(self._store_of(site), dataset)
 
     def asked(self, site: str, message: ToSender) -> None:
-        """A chunk that is on its way when its shard changes hands may come twice."""
-        if self._site_of[site] not in self._several or (self.outages.calm() and self._world.now_s > SETTLING_S):
-            super().asked(self._store_of(site), message)
-            if isinstance(message, Ask) and message.chunk != MANIFEST and self._site_of[site] in self._relays:
-                others = (
-                    m.disk.stored.get(message.dataset)
-                    for m in self.movers.values()
-                    if m.core.site == self._site_of[site]
-                )
-                self._world.counts["twice at a relay"] += any(
-                    each and each.held >> message.chunk & 1 for each in others
-                )
+        """A chunk that is on its way when it passes to another mover may come twice. That must stay rare."""
+        if self._site_of[site] not in self._several:
+            super().asked(site, message)
+        elif isinstance(message, Ask) and message.chunk != MANIFEST:
+            disks = (each.disk for each in self.movers.values() if each.core.site == self._site_of[site])
+            copies = (disk.stored.get(message.dataset) for disk in disks)
+            is_held = any(each and each.held >> message.chunk & 1 for each in copies)
+            self._world.counts["asked twice" if is_held else "asked once"] += 1
 
     def damaged(self, site: str) -> None:
         super().damaged(self._site_of[site])

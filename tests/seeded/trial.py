@@ -46,7 +46,8 @@ class Outcome(NamedTuple):
 def run_trial(seed: int, only_fault: str | None = None) -> Outcome:
     rng = Random(seed)
     slot_s = rng.choice((10.0, 10.0, 20.0))
-    chunk_bytes = int(RATE_BPS / 8 * slot_s / CHUNKS_PER_SLOT)
+    chunks_per_slot = CHUNKS_PER_SLOT * (rng.choice((1, 2, 3)) if _has_machines(only_fault) else 1)
+    chunk_bytes = int(RATE_BPS / 8 * slot_s / chunks_per_slot)
     settings = Settings(slot_s=slot_s, chunk_bytes=chunk_bytes, horizon_slots=12, ahead_slots=rng.choice((2, 12)))
     topology = _backbone(rng)
     world = World(rng, with_more_movers(topology, rng) if _has_machines(only_fault) else topology, settings)

@@ -2,7 +2,8 @@
 
 The receiving site's members divide the chunks by shards, and the link's rate into equal *shares*. Each takes its
 chunks from the sending movers that own or hold them, and divides its share among those by *weight*. So to the movers,
-every pair of them is an ordinary link with a rate of its own, which both ends enforce.
+every pair of them is an ordinary link with a rate of its own, which both ends enforce. A link that carries
+only a few chunks in a round is left to fewer movers, since a chunk would take too long at a small part of its rate.
 
 **No mix of old and new orders exceeds the link's rate.** A receiver's weights add up to one in any orders, so only the
 shares matter. When the receivers change, shares are at first only cut, and the senders stop serving any that has left.
@@ -10,8 +11,8 @@ Shares rise once the members at both ends obey those orders. They are in the led
 A mover that has stood still or restarted closes its links until it has new orders, since it may have missed a cut.
 """
 
-from collections import Counter
-from collections.abc import Iterator, Mapping
+from collections import Counter, defaultdict
+from collections.abc import Iterable, Iterator, Mapping
 from dataclasses import dataclass, field
 
 from msgspec import Struct
@@ -33,6 +34,8 @@ Pair = tuple[str, str]
 LEFT_OUT_SLOTS = 2
 """A mover that cannot reach the other end of a link is given a part of it again after this long."""
 WEIGHINGS_PER_ROUND = 5
+MIN_CHUNKS_PER_SHARE, MIN_CHUNKS_PER_PAIR = 6, 3
+"""What a receiver, and a pair, must be able to carry in a round. With fewer, chance makes one of them finish late."""
 
 
 class SharesRecord(Struct, frozen=True):
@@ -47,6 +50,8 @@ class Split:
     """For each receiver, the part of the link's rate that it may use."""
     stamp: Stamp = (0, 0)
     """The first orders with these shares."""
+    chunks_per_round: float = 0.0
+    """What the whole link carried when it was divided."""
     sending: dict[str, Shards] = field(default_factory=dict)
     receiving: dict[str, Shards] = field(default_factory=dict)
     weights: dict[Pair, float] = field(default_factory=dict)
@@ -110,19 +115,38 @@ class Pairs:
                 if split.dead and now_s - max(split.dead.values()) > LEFT_OUT_SLOTS * settings.slot_s:
                     split.dead.clear()
                     self._divide(link, now_s)
+                elif split.chunks_per_round != self._chunks_per_round(link, now_s):
+                    self._divide(link, now_s)
                 elif self._relay_at(self._backbone.tails[link]):
                     self._weigh(link, now_s)
 
     def _divide(self, link: int, now_s: float) -> None:
-        split, left_out = self._splits[link], self._culprit(link)
-        split.sending, split.receiving = (
-            assign_shards(self._listed(site), set(self._members(site)) - {left_out})
-            for site in (self._backbone.tails[link], self._backbone.heads[link])
-        )
+        split, tail, head = self._splits[link], self._backbone.tails[link], self._backbone.heads[link]
+        chunks = split.chunks_per_round = self._chunks_per_round(link, now_s)
+        senders, receivers = self._candidates(link, tail), self._candidates(link, head)
+        if not self._relay_at(tail):  # any of them can serve any chunk
+            senders = senders[: max(1, int(chunks / MIN_CHUNKS_PER_SHARE))]
+        split.sending = assign_shards(self._listed(tail), senders)
+        for count in range(max(1, min(len(receivers), int(chunks / MIN_CHUNKS_PER_SHARE))), 0, -1):
+            split.receiving = assign_shards(self._listed(head), receivers[:count])
+            weights = [weight for each in split.receiving for weight in self._even_weights(link, each).values()]
+            if min(weights) / count * chunks >= MIN_CHUNKS_PER_PAIR:
+                break
         split.readings.clear()
         equal = 1 / len(split.receiving)
         self._share(link, {mover: min(equal, split.shares.get(mover, 0.0)) for mover in split.receiving})
         self._weigh(link, now_s)
+
+    def _chunks_per_round(self, link: int, now_s: float) -> float:
+        """At the lowest of its rates, unless that closes it."""
+        rates_bps, settings = [rate_bps for _, rate_bps in self._capacity.rates[link]], self._planner.settings
+        rate_bps = min(filter(None, rates_bps), default=self._capacity.probe_bps(link, now_s))
+        return rate_bps / 8 * settings.round_s / settings.chunk_bytes
+
+    def _candidates(self, link: int, site: int) -> list[str]:
+        """The members at one end that can use the link."""
+        members, left_out = self._members(site), self._culprit(link)
+        return [mover for mover in self._listed(site) if mover in members and mover != left_out]
 
     def _share(self, link: int, shares: dict[str, float]) -> None:
         split = self._splits[link]
@@ -136,31 +160,50 @@ class Pairs:
         split, weights = self._splits[link], dict[Pair, float]()
         split.is_uneven = False
         for receiver, shards in split.receiving.items():
-            loads = self._uneven_loads(link, shards, now_s)
+            even = self._even_weights(link, receiver)
+            is_too_fine = min(even.values()) / len(split.receiving) * split.chunks_per_round < MIN_CHUNKS_PER_PAIR
+            loads = self._uneven_loads(link, shards, now_s, always=is_too_fine)
             split.is_uneven |= bool(loads)
-            loads = loads or Counter({sender: (own & shards).bit_count() for sender, own in split.sending.items()})
-            weights |= {(sender, receiver): load / loads.total() for sender, load in loads.items() if load}
+            own = {sender: load / loads.total() for sender, load in loads.items() if load} if loads else even
+            weights |= {(sender, receiver): weight for sender, weight in own.items()}
         if weights != split.weights:
             split.weights = weights
             self._renew(link)
 
-    def _uneven_loads(self, link: int, shards: Shards, now_s: float) -> Counter[str] | None:
-        """The bytes that each of a relay's movers has to send, of the next round's worth for these shards.
+    def _even_weights(self, link: int, receiver: str) -> dict[str, float]:
+        """A relay's mover serves only the chunks in its shards. Others are matched with as few receivers as will do."""
+        split = self._splits[link]
+        if self._relay_at(self._backbone.tails[link]):
+            loads = {sender: (own & split.receiving[receiver]).bit_count() for sender, own in split.sending.items()}
+        else:
+            # Lay both ends' movers side by side along one line, and pair those that overlap by more than a sliver.
+            senders, receivers, place = len(split.sending), len(split.receiving), list(split.receiving).index(receiver)
+            overlaps = (
+                (sender, min((at + 1) * receivers, (place + 1) * senders) - max(at * receivers, place * senders))
+                for at, sender in enumerate(split.sending)
+            )
+            loads = {sender: overlap for sender, overlap in overlaps if 4 * overlap > min(senders, receivers)}
+        return {sender: load / sum(loads.values()) for sender, load in loads.items() if load}
 
-        None if all of those lie with the owners of their shards, as they do unless the relay's members have changed.
+    def _uneven_loads(self, link: int, shards: Shards, now_s: float, *, always: bool) -> Counter[str] | None:
+        """The bytes that each of a relay's movers has to send next, of what it holds in these shards.
+
+        Unless `always`, None if those chunks lie with the owners of their shards, as they do until members change.
         """
         split, relay, settings = self._splits[link], self._relay_at(self._backbone.tails[link]), self._planner.settings
         if relay is None:
             return None
-        left_bytes = rate_at(self._capacity.rates[link], now_s) / 8 * settings.round_s * shards.bit_count() / SHARDS
-        loads, counted, is_uneven = Counter[str](), dict[str, Chunks](), False
-        for fetch in self._orders.fetches_on(link):
+        left_bytes = rate_at(self._capacity.rates[link], now_s) / 8 * settings.round_s / 2 * shards.bit_count() / SHARDS
+        loads, counted, is_uneven = Counter[str](), dict[str, Chunks](), always
+        now_round = self._planner.now_round
+        for fetch in sorted(self._orders.fetches_on(link), key=lambda each: not each.booked or each.round > now_round):
             if left_bytes <= 0:
                 break
             site, name = self._backbone.heads[link], fetch.dataset
             if (dataset := self._orders.dataset_at(site, name)) is None:
                 continue
             wanted = self._lacking(site, fetch) & chunks_in(shards, name) & ~counted.get(name, 0)
+            wanted &= self._planner.holdings.get(name, {}).get(self._backbone.tails[link], 0)
             wanted = lowest(wanted, int(left_bytes // dataset.chunk_bytes) + 1)
             if not wanted:
                 continue
@@ -239,6 +282,7 @@ class Pairs:
         if (roster := self._rosters.by_site.get(site)) is None:
             yield orders.site, self._with_pairs(site, orders.site, orders)
             return
+        orders = replace(orders, pulls=self._without_overlaps(orders))
         plain = tuple(Duty(duty.dataset) if duty.promises else duty for duty in orders.duties)
         for mover in *roster.members, *roster.joining:
             own = self._with_pairs(site, mover, orders)
@@ -247,6 +291,29 @@ class Pairs:
             )
             is_steward = roster.site.relay or mover == roster.members[0]
             yield mover, own if is_steward else replace(own, duties=plain, removals=(), steward=False)
+
+    def _without_overlaps(self, orders: Orders) -> tuple[Pull, ...]:
+        """A chunk may be ordered over several links only if the same mover would take it, or it could come twice."""
+        links = [self._backbone.link[pull.neighbour, orders.site] for pull in orders.pulls]
+        divisions = [tuple(self._splits[link].receiving) for link in links]
+        if len(set(divisions)) == 1:
+            return orders.pulls
+        taken: defaultdict[str, defaultdict[tuple[str, ...], Chunks]] = defaultdict(lambda: defaultdict(int))
+        for pull, division in zip(orders.pulls, divisions, strict=True):
+            for fetch in (fetch for fetch in pull.fetches if fetch.booked):
+                taken[fetch.dataset][division] |= span(fetch.first, fetch.end)
+
+        def left_of(fetch: Fetch, division: tuple[str, ...]) -> Iterable[Fetch]:
+            chunks = span(fetch.first, fetch.end)
+            for other, others in () if fetch.booked else taken[fetch.dataset].items():
+                chunks &= -1 if other == division else ~others
+            taken[fetch.dataset][division] |= chunks
+            return (replace(fetch, first=first, end=end) for first, end in runs(chunks))
+
+        return tuple(
+            replace(pull, fetches=tuple(left for fetch in pull.fetches for left in left_of(fetch, division)))
+            for pull, division in zip(orders.pulls, divisions, strict=True)
+        )
 
     def _with_pairs(self, site: int, mover: str, orders: Orders) -> Orders:
         pulls, serves, readers = list[Pull](), dict[str, Rates](), dict[str, tuple[str, ...]]()
