@@ -111,7 +111,7 @@ async def _play(lab: Lab, record: Record, until_s: float) -> None:
         endless = [witness.follow_disks(), witness.follow_wires(), intrude(api, record)]
         watchers = [tasks.create_task(job) for job in endless + [witness.follow_events(api, c) for c in api.urls]]
         faults = Faults(lab, api, record)
-        if lab.names.crew:
+        if lab.names.further_movers:
             watchers.append(tasks.create_task(faults.crews.follow_status()))
         await asyncio.gather(
             LabUsers(lab, api, witness, record, until_s).run(dice("users")),

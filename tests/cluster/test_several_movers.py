@@ -4,6 +4,7 @@ The wires are twice as fast as declared, so nothing but the movers holds the lin
 """
 
 import itertools
+import shutil
 import threading
 import time
 from collections import Counter
@@ -21,7 +22,7 @@ from duecast.lab import Lab
 from duecast.lab.network import Arc
 from duecast.model.orders import MoverState
 from tests.cluster.fixtures import RATE_BPS, SETTINGS, Labs, backbone, eventually
-from tests.cluster.witness import MB, events, promise, promised_s, recorded, wait_until_busy
+from tests.cluster.witness import MB, assert_kept, events, promise, promised_s, recorded, wait_until_busy
 from tests.programs import needs_namespaces
 
 pytestmark = [pytest.mark.cluster, needs_namespaces()]
@@ -61,20 +62,20 @@ class Counters:
         )
 
 
-def crew(lab: Lab, site: str) -> dict[str, MoverState]:
+def movers_of(lab: Lab, site: str) -> dict[str, MoverState]:
     return {mover.name: mover for view in lab.client.status().sites if view.name == site for mover in view.movers}
 
 
 def one_that(lab: Lab, site: str, state: str) -> str:
-    return next(mover.name for mover in crew(lab, site).values() if mover.state == state)
+    return next(mover.name for mover in movers_of(lab, site).values() if mover.state == state)
 
 
 def wait_until_at_work(lab: Lab, name: str) -> None:
-    """It is in the crew, and payload is coming in through it."""
+    """It is at work, and payload is coming in through it."""
     site = lab.names.host(name)
 
     def received_bytes() -> int:
-        return mover.received_bytes if (mover := crew(lab, site).get(name)) else 0
+        return mover.received_bytes if (mover := movers_of(lab, site).get(name)) else 0
 
     before_bytes = received_bytes()
     eventually(lambda: received_bytes() not in (0, before_bytes), 20, f"{name} fetching")
@@ -87,11 +88,11 @@ def hit(lab: Lab, name: str, fault: Callable[[str], None], times_s: list[float])
     wait_until_busy(lab, *ARCS)
     times_s.append(time.time())
     fault(name)
-    eventually(lambda: (mover := crew(lab, site).get(name)) and mover.state == "away", 20, f"{name} being missed")
+    eventually(lambda: (mover := movers_of(lab, site).get(name)) and mover.state == "away", 20, f"{name} being missed")
     wait_until_busy(lab, *ARCS)
     assert not lab.daemons.running(name) or psutil.Process(lab.daemons.pid(name)).status() == psutil.STATUS_STOPPED
     yield
-    eventually(lambda: (mover := crew(lab, site).get(name)) and mover.state != "away", 20, f"{name} coming back")
+    eventually(lambda: (mover := movers_of(lab, site).get(name)) and mover.state != "away", 20, f"{name} coming back")
 
 
 def test_a_publication_outlives_the_lead_that_was_hashing_it(labs: Labs) -> None:
@@ -112,7 +113,7 @@ def test_a_publication_outlives_the_lead_that_was_hashing_it(labs: Labs) -> None
             eventually(hashing_has_begun, 20)
             fault(lead)
             assert not any(lab.layout.store("a").glob("datasets/*")), "the fault came too late"
-            eventually(lambda: crew(lab, "a") and one_that(lab, "a", "leads") != lead, 20, "a new lead")  # noqa: B023
+            eventually(lambda: movers_of(lab, "a") and one_that(lab, "a", "leads") != lead, 20, "a new lead")  # noqa: B023
         assert publishing.result() == lab.client.publish("a", path)
 
 
@@ -162,3 +163,33 @@ def test_no_promise_is_broken_no_link_overfilled_and_nothing_durable_fetched_aga
             first_s = min(line["t"] for line in transfers if line["chunk"] == chunk)
             assert site == "b"
             assert any(abs(fault_s - first_s) < WRITING_S for fault_s in faults_s), f"chunk {chunk} came again"
+
+
+def test_a_relay_with_a_disk_for_each_mover_keeps_its_promises_as_they_come_and_go(labs: Labs) -> None:
+    lab = labs.make(backbone("a-b b-c", relays="b"), movers={"b": 3}, controllers=1, members=1)
+    for arc in ARCS:
+        lab.links.reshape(*arc, 2 * RATE_BPS)
+    daemons = lab.daemons
+    for name in set(lab.names.daemons) - {"b.3"}:
+        daemons.start(name)
+    lab.wait_ready()
+
+    def kill_with_its_disk(name: str) -> None:
+        daemons.kill(name)
+        shutil.rmtree(lab.layout.store("b") / "further" / name)
+
+    with Counters(lab) as counters:
+        view = promise(lab, "a", "c", 25 * MB, 60)
+        wait_until_busy(lab, *ARCS)
+        daemons.start("b.3")
+        for name, fault, undo in ("b.3", kill_with_its_disk, daemons.start), ("b", daemons.freeze, daemons.wake):
+            wait_until_at_work(lab, name)
+            with hit(lab, name, fault, []):
+                undo(name)
+        assert not recorded(lab, "c", "complete"), "the last fault came too late"
+        assert_kept(lab, view)
+
+    assert not events(lab, "will_miss")
+    assert not events(lab, "site_down")
+    assert [counters.most_ahead_s(arc) < CATCH_UP_S for arc in ARCS] == [True, True]
+    assert {line["peer"] for line in recorded(lab, "c", "transfer")} == {"b", "b.2", "b.3"}

@@ -8,6 +8,8 @@ from typing import Any, NamedTuple
 from msgspec.structs import replace
 
 from duecast.controller.state_machine import Core, Output
+from duecast.controller.state_machine.pairs import Pairs
+from duecast.controller.state_machine.rosters import Rosters
 from duecast.controller.state_machine.sites import Sites
 from duecast.controller.state_machine.unacknowledged import Unacknowledged
 from duecast.model.causes import Cause, Loss, SiteDown
@@ -230,5 +232,25 @@ BUGS = {
         ),
         "complete means landed",
         "it converges",
+    ),
+    "shares rise before the cuts are confirmed": Bug(
+        Pairs,
+        "_obeying",
+        lambda real, pairs, site: (2**62, 0),
+        ("movers share a link's budget",),
+        "machines cut_off_machine",
+    ),
+    "a new leader forgets the shares": Bug(
+        Pairs, "apply", lambda real, pairs, changes: None, ("a standby has the leader's state",), "machines"
+    ),
+    "a mover that wakes goes on with its old share": Bug(
+        MoverCore,
+        "adopt",
+        lambda real, core, orders, now_s, **options: real(core, replace(orders, incarnation=""), now_s, **options),
+        ("movers share a link's budget",),
+        "machines freeze_mover",
+    ),
+    "a mover that is lost keeps its chunks": Bug(
+        Rosters, "remove_silent", lambda real, rosters, now_s: None, ("a lost mover is replaced",), "machines crash"
     ),
 }

@@ -203,6 +203,20 @@ class MachineFaults(Faults):
             self._hit[place].place = tuple(self._world.site_of[each] for each in place)
         return end
 
+    def _restart(self, name: str, site: str, disk: Disk) -> None:
+        super()._restart(name, site, disk)
+        self._world.after(self._world.settings.silence_s, partial(self._expect_replaced, self._cluster.movers[site]))
+
+    def _expect_replaced(self, mover: Mover) -> None:
+        """Unless it is back, or something else went wrong at its site or with the controllers meanwhile."""
+        world, checker, site = self._world, self._cluster.checker, mover.core.site
+        since_s = world.now_s - world.settings.silence_s
+        faults = checker.outages.at(site, since_s) + checker.outages.at(CONTROL, since_s)
+        if self._cluster.movers[mover.name] is mover and not mover.alive and len(faults) == 1:
+            (view,) = (each for each in self._cluster.leader.core.status(world.date_s).sites if each.name == site)
+            states = {each.name: each.state for each in view.movers}
+            checker.require(states.get(mover.name, "away") == "away", "a lost mover is replaced", mover.name)
+
     def _cut_off_machine(self) -> None:
         """It loses the controllers, and goes on with its neighbours by its old orders."""
         mover, world = self._site(), self._world

@@ -9,6 +9,7 @@ import pytest
 
 from tests.seeded.bugs import BUGS, Bug
 from tests.seeded.faults import STORAGE
+from tests.seeded.machines import MACHINES
 from tests.seeded.trial import run_trial, run_trials
 
 SEEDS = range(300)
@@ -34,6 +35,16 @@ def test_every_promise_holds_with_failing_syncs_short_files_and_full_disks() -> 
     failures, counts = run_trials(range(80), min(4, os.cpu_count() or 1), STORAGE)
     assert not failures
     assert all(counts[kind] for kind in ("sync failed", "write failed", "landing failed", "file shortened"))
+
+
+def test_every_promise_holds_with_several_machines_at_a_site() -> None:
+    """To see what went wrong: python -m tests.seeded --fault machines --seed N"""
+    failures, counts = run_trials(range(60), min(4, os.cpu_count() or 1), MACHINES)
+    assert not failures
+    assert all(
+        counts[kind] for kind in ("mover away", "mover left out", "machine cut off", "mover frozen", "leader killed")
+    )
+    assert counts["asked twice"] < counts["asked once"] / 500
 
 
 def test_the_end_of_planned_maintenance_is_not_measured_as_a_loss() -> None:

@@ -104,7 +104,8 @@ class Lab:
                 up = [site for site in self.client.status().sites if site.up and site.free_bytes is not None]
                 heard = {site.name for site in up if not site.movers}
                 heard |= {mover.name for site in up for mover in site.movers if mover.state != "away"}
-                down = [name for name in (*self.names.sites, *self.names.crew) if name in wanted and name not in heard]
+                movers = *self.names.sites, *self.names.further_movers
+                down = [name for name in movers if name in wanted and name not in heard]
                 if not down:
                     return
                 waiting_for = ", ".join(down[:8])

@@ -24,7 +24,7 @@ class Names(NamedTuple):
     members: tuple[str, ...]
     controllers: tuple[str, ...]
     sites: tuple[str, ...]
-    crew: Mapping[str, str] = {}
+    further_movers: Mapping[str, str] = {}
     """The site of each further mover. It runs on its site's host, at another port, so they share the shaped links."""
 
     @property
@@ -34,16 +34,16 @@ class Names(NamedTuple):
 
     @property
     def daemons(self) -> tuple[str, ...]:
-        return (*self.everyone, *self.crew)
+        return (*self.everyone, *self.further_movers)
 
     def movers(self, site: str) -> list[str]:
-        return [site, *(name for name, own in self.crew.items() if own == site)]
+        return [site, *(name for name, own in self.further_movers.items() if own == site)]
 
     def host(self, name: str) -> str:
-        return self.crew.get(name, name)
+        return self.further_movers.get(name, name)
 
     def port(self, name: str) -> int:
-        return PEER_PORT + self.movers(self.crew[name]).index(name) if name in self.crew else PORT
+        return PEER_PORT + self.movers(self.further_movers[name]).index(name) if name in self.further_movers else PORT
 
 
 def name_daemons(topology: Topology, controllers: int, members: int, movers: Mapping[str, int] = {}) -> Names:
@@ -53,7 +53,7 @@ def name_daemons(topology: Topology, controllers: int, members: int, movers: Map
         tuple(site.name for site in topology.sites),
         {f"{site}.{number + 1}": site for site, count in movers.items() for number in range(1, count)},
     )
-    if taken := set(names.sites) & {*names.members, *names.controllers, *names.crew}:
+    if taken := set(names.sites) & {*names.members, *names.controllers, *names.further_movers}:
         raise Invalid("sites", f"the lab needs the name {taken.pop()!r} for itself")
     return names
 
