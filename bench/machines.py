@@ -1,4 +1,4 @@
-"""Sites with several movers, on separate machines that share a real file system. See docs/several-movers.md for the steps.
+"""Sites with several movers, on separate machines that share a real file system. See docs/several-movers.md.
 
 python -m bench.machines kit KIT SHARED CONTROLLER MBIT CHUNK_MB SLOT_S SITE=HOST,HOST ...
 python -m bench.machines carry KIT SOURCE DESTINATION SIZE_MB FILES RUNS
