@@ -132,6 +132,8 @@ class SiteChecker(Checker):
             self.require(
                 self.outages.all or self._world.counts["connection reset"], "no warning without a fault", event
             )
+            if any(each.start_s < self._world.now_s < each.end_s + SETTLING_S for each in self.garblings):
+                self.outages.begin(event.site or "").end_s = self._world.now_s  # nobody can tell that from a crash
         else:
             super()._read(event)
 

@@ -12,8 +12,9 @@ A mover that has stood still or restarted closes its links until it has new orde
 """
 
 from collections import Counter, defaultdict
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Iterator, Mapping
 from dataclasses import dataclass, field
+from operator import attrgetter
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -299,21 +300,16 @@ class Pairs:
         if len(set(divisions)) == 1:
             return orders.pulls
         taken: defaultdict[str, defaultdict[tuple[str, ...], Chunks]] = defaultdict(lambda: defaultdict(int))
-        for pull, division in zip(orders.pulls, divisions, strict=True):
-            for fetch in (fetch for fetch in pull.fetches if fetch.booked):
-                taken[fetch.dataset][division] |= span(fetch.first, fetch.end)
-
-        def left_of(fetch: Fetch, division: tuple[str, ...]) -> Iterable[Fetch]:
+        left: list[list[Fetch]] = [[] for _ in links]
+        listed = [(at, fetch) for at, pull in enumerate(orders.pulls) for fetch in pull.fetches]
+        for at, fetch in sorted(listed, key=lambda each: (not each[1].booked, each[1].round)):
             chunks = span(fetch.first, fetch.end)
-            for other, others in () if fetch.booked else taken[fetch.dataset].items():
-                chunks &= -1 if other == division else ~others
-            taken[fetch.dataset][division] |= chunks
-            return (replace(fetch, first=first, end=end) for first, end in runs(chunks))
-
-        return tuple(
-            replace(pull, fetches=tuple(left for fetch in pull.fetches for left in left_of(fetch, division)))
-            for pull, division in zip(orders.pulls, divisions, strict=True)
-        )
+            for division, others in () if fetch.booked else taken[fetch.dataset].items():
+                chunks &= -1 if division == divisions[at] else ~others
+            taken[fetch.dataset][divisions[at]] |= chunks
+            left[at] += (replace(fetch, first=first, end=end) for first, end in runs(chunks))
+        in_order = (tuple(sorted(fetches, key=attrgetter("round"))) for fetches in left)
+        return tuple(replace(pull, fetches=fetches) for pull, fetches in zip(orders.pulls, in_order, strict=True))
 
     def _with_pairs(self, site: int, mover: str, orders: Orders) -> Orders:
         pulls, serves, readers = list[Pull](), dict[str, Rates](), dict[str, tuple[str, ...]]()

@@ -142,7 +142,7 @@ class Roster:
             obeying=min(each.obeying for each in latest),
             free_inodes=min(inodes, default=None),
             block_bytes=max(each.block_bytes for each in stores),
-            speeds=reduce(Speeds.lower, (each.speeds for each in latest)),
+            speeds=reduce(Speeds.lower, (each.speeds for each in stores)),
             failures=tuple(failures.values()),
             standby=standby,
         )
