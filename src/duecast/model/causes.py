@@ -42,7 +42,7 @@ class SiteDown(_Fact, frozen=True, tag="site_down"):
 
 
 class MoverRestarted(_Fact, frozen=True, tag="mover_restarted"):
-    """The site's mover started again, or one of its several was lost, which may be too brief for the site to be called down."""
+    """A mover of the site started again or was lost, which may be too brief for the site to be called down."""
 
     site: str
 

@@ -89,7 +89,7 @@ class Outlet:
         self._settings, self._timing = core.settings, core.timing
         self._told_bps = 0
         self._watched: dict[str, Chunks | None] = {}  # what the neighbour has been told of each
-        self._untold: set[str] = set()
+        self._untold: dict[str, None] = {}
         self._lanes: dict[int, _Lane] = {}
         self._lane_of: dict[int, _Lane] = {}  # for each ask that has not been granted in full
         self._turns: deque[_Lane | None] = deque([None])  # None is the turn to save up for a probe
@@ -108,7 +108,7 @@ class Outlet:
             case Watch(start, stop):
                 for dataset in stop:
                     self._watched.pop(dataset, None)
-                    self._untold.discard(dataset)
+                    self._untold.pop(dataset, None)
                 self._watched |= dict.fromkeys(start)
                 self._untold.update(start)
             case Pace(rate_bps):
@@ -148,11 +148,11 @@ class Outlet:
     def notice(self, dataset: str) -> bool:
         """What is held of the dataset may have changed. Returns whether the neighbour watches it."""
         if dataset in self._watched:
-            self._untold.add(dataset)
+            self._untold[dataset] = None
         return dataset in self._watched
 
     def reoffer(self) -> None:
-        self._untold.update(self._watched)
+        self._untold.update(dict.fromkeys(self._watched))
 
     # What the lanes do.
 
@@ -176,7 +176,7 @@ class Outlet:
 
     def drain(self, now_s: float) -> list[Step]:
         while self._untold:
-            self._tell(self._untold.pop())
+            self._tell(self._untold.popitem()[0])
         while not (wait_s := self._grant_next(now_s)):
             pass
         self.wake_s = now_s + wait_s
