@@ -61,7 +61,8 @@ Simulated, seed 1, in on-time destination-PB:
 | [mover-measuring.md](mover-measuring.md) | Noticing a loss that nobody declared |
 | [mover-cpu.md](mover-cpu.md) | Bytes for each CPU-second, against rclone; TLS on the socket itself |
 | [huge-datasets.md](huge-datasets.md) | 200 TB in millions of files: messages, memory, and a pack that was too large |
-| [several-movers.md](several-movers.md) | Several movers at one site: a lead, a fence, and loans of a link |
+| [rosters.md](rosters.md) | Several machines at a site with no election: rosters, shards and pairs |
+| [several-movers.md](several-movers.md) | The earlier design for several movers, crews: a lead, a fence, and loans of a link |
 | [shared-file-system.md](shared-file-system.md) | Several movers on separate machines and CephFS: mount options, faults, and what eight carry |
 | [movers-that-go.md](movers-that-go.md) | What a mover's crash costs its site, and how that was cut |
 | [race.md](race.md) | One large copy, against the smallest cut, rclone and BitTorrent |

@@ -182,5 +182,7 @@ class Inventory(Struct, frozen=True):
     pauses: Count = 0
     """How often it has stood still since its start, long enough for the leader to have given its work to others."""
     received_bytes: Count = 0
+    store: Annotated[str, Meta(max_length=64)] = ""
+    """Names the store that it shares with the site's other movers. One that has mounted another is given no work."""
     stalled: bool = False
-    """The store that it shares with the site's other movers does not answer it."""
+    """That store does not answer it."""

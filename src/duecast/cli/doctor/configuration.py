@@ -14,8 +14,8 @@ from duecast.model.units import format_size
 
 FEWEST_CHUNKS_PER_SLOT = 50
 """On the slowest link. With fewer, rounding to whole chunks wastes much of each round."""
-FEWEST_CHUNKS_PER_ROUND = 4
-"""For each of a site's movers, which gets an equal part of a link. With fewer, a hop may take longer than a round."""
+FEWEST_CHUNKS_PER_ROUND = 6
+"""For each of a site's movers, which gets an equal part of a link. With fewer, some of them stay idle."""
 
 
 def check(cluster: Cluster) -> list[Finding]:

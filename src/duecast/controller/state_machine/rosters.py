@@ -49,6 +49,8 @@ class MoverReports:
     """When it last reported to this leader, and was fit for work."""
     has_reported: bool = False
     """It has reported to this controller as its leader."""
+    is_known_astray: bool = False
+    """The operator has been told that it has another store than the steward."""
     holdings: dict[str, Holding] = field(default_factory=dict)
     unlisted: set[str] | None = None
     """While a full inventory is arriving in pages: what it was thought to hold, and has not yet listed."""
@@ -56,6 +58,10 @@ class MoverReports:
     @property
     def obeying(self) -> Stamp:
         return self.latest.obeying if self.latest else (0, 0)
+
+    @property
+    def store(self) -> str:
+        return self.latest.store if self.latest else ""
 
     @property
     def incarnation(self) -> str:
@@ -222,6 +228,11 @@ class Rosters:
             roster.joining.pop(mover, None)
             roster.departures += 1
             self._seat(site, (mover,))
+        elif (store := roster.reports[mover].store) != (stewards := roster.reports[roster.members[0]].store):
+            if store and stewards and not roster.reports[mover].is_known_astray:
+                roster.reports[mover].is_known_astray = True
+                detail = f"mover {mover} gets no work, since it does not share the store of {roster.members[0]}"
+                self._outbox.tell(now_s, "site_trouble", detail, site=roster.site.name)
         elif mover not in roster.joining:
             roster.joining[mover] = self._orders.next_stamp
             self._orders.renew(site, at_once=True)

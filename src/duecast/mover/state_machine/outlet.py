@@ -110,7 +110,7 @@ class Outlet:
                     self._watched.pop(dataset, None)
                     self._untold.pop(dataset, None)
                 self._watched |= dict.fromkeys(start)
-                self._untold.update(start)
+                self._untold.update(dict.fromkeys(start))
             case Pace(rate_bps):
                 self._told_bps = rate_bps
             case Probe(rate_bps) if self._probe is None:

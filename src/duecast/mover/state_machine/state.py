@@ -87,7 +87,7 @@ class MoverCore:
         self.readers = Readers()
         self.turns = Turns(self._due_s, self.timing.blocked_s)
         self.space, self.speedometer = StoreSpace(), Speedometer()
-        self.stalled = False
+        self.store, self.stalled = "", False
         """See `Inventory`."""
         self._pauses = 0
         self._schedule = Schedule(settings, self.intake.inlets, self.stocks, self._out)
@@ -330,7 +330,8 @@ class MoverCore:
         inventory = replace(inventory, free_inodes=free_inodes, block_bytes=block_bytes, speeds=self.speedometer.speeds)
         mover, received_bytes = "" if self.mover == self.site else self.mover, self.intake.received_bytes
         inventory = replace(inventory, mover=mover, pauses=self._pauses, received_bytes=received_bytes)
-        return replace(inventory, stalled=self.stalled, failures=self._troubles.failures(now_s - self.settings.slot_s))
+        inventory = replace(inventory, store=self.store, stalled=self.stalled)
+        return replace(inventory, failures=self._troubles.failures(now_s - self.settings.slot_s))
 
     def _measurements(self, now_s: float) -> dict[str, int]:
         readings = {name: inlet.take_measurement(now_s) for name, inlet in self.intake.inlets.items()}

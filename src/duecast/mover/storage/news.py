@@ -87,6 +87,7 @@ class News:
         self._count += len(self._changed)
         self._changed.clear()
         is_steward, own = self._core.is_steward, Bulletin(self._series, self._count, tuple(self._latest))
+        self._core.store = await asyncio.to_thread(self._name_of_store)
         bulletins = await asyncio.to_thread(self._write_and_read, own)
         changes = [bulletin.since(self._heard[mover]) for mover, bulletin in bulletins.items()]
         if has_missed or None in changes:
@@ -97,9 +98,16 @@ class News:
         self._heard.update(bulletins)
         self._is_steward, self._answered_s = is_steward, time.monotonic()
 
+    def _name_of_store(self) -> str:
+        """The first mover to use the store gives it a random name."""
+        if not (link := self._folder / "@store").is_symlink():
+            self._folder.mkdir(exist_ok=True)
+            with suppress(FileExistsError):
+                link.symlink_to(uuid.uuid4().hex)
+        return str(link.readlink())
+
     def _write_and_read(self, own: Bulletin) -> dict[str, Bulletin]:
         if own != self._written:
-            self._folder.mkdir(exist_ok=True)
             with suppress(OSError):  # on a full disk the others' news must still be read. It is tried again.
                 (draft := self._folder / f"{self._core.mover}~").write_bytes(msgspec.json.encode(own))
                 draft.replace(self._folder / self._core.mover)

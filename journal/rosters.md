@@ -1,0 +1,1 @@
+# Several machines at a site, with no election
