@@ -6,7 +6,7 @@ import time
 from pathlib import Path
 
 from checks.outside.api import Api
-from checks.outside.crews import Crews
+from checks.outside.machines import Machines
 from checks.outside.operators import Operator
 from checks.outside.record import (
     LEAF,
@@ -31,7 +31,7 @@ class Faults(Operator):
     def __init__(self, lab: Lab, api: Api, record: Record) -> None:
         super().__init__(api, record)
         self._lab = lab
-        self.crews = Crews(lab, api, record)
+        self.machines = Machines(lab, api, record)
 
     async def controller(self, dice: random.Random) -> None:
         status = await self._api.ask("status", "GET /status")
@@ -68,11 +68,11 @@ class Faults(Operator):
     async def leaf_loss(self, dice: random.Random) -> None:
         await self.declared_loss(dice, leaf=True)
 
-    async def crew(self, dice: random.Random) -> None:
-        await self.crews.strike(dice)
+    async def machine(self, dice: random.Random) -> None:
+        await self.machines.strike(dice)
 
-    async def publishing_crew(self, dice: random.Random) -> None:
-        await self.crews.publish_under_fire(dice)
+    async def publishing_machine(self, dice: random.Random) -> None:
+        await self.machines.publish_under_fire(dice)
 
     async def mover(self, dice: random.Random, *, leaf: bool = False) -> None:
         kind = dice.choice((*_DAEMON_FAULTS, "skew", "empty", "old"))

@@ -1,9 +1,9 @@
 """Further rules, each with a violation to plant: for every phase, for lone movers, and for separate machines."""
 
 from checks.outside.planted import Plant, Rule
-from checks.outside.planted_crews import fetched_again, overwritten
+from checks.outside.planted_machines import fetched_again, overwritten
 from checks.outside.record import CHUNK_BYTES, LINKS, NEVER_S, Ask, Fault, Holding, Limit, Record
-from checks.outside.rules import crews, disks, news, proofs
+from checks.outside.rules import disks, machines, news, proofs
 from checks.outside.rules.facts import Facts, sites
 
 
@@ -62,7 +62,7 @@ def _proved_by_a_failure(record: Record, yes: Ask) -> None:
 FURTHER_RULES: dict[Rule, Plant] = {
     proofs.proof_is_true: _needless_no,
     proofs.proof_rests_on_no_fault: _proved_by_a_failure,
-    crews.wires_agree: _fetched_in_secret,
+    machines.wires_agree: _fetched_in_secret,
     disks.lands_before_it_is_told: _told_too_soon,
     disks.verified_is_kept: _forgotten_chunks,
     news.no_needs_a_dead_site: _false_no,

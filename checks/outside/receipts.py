@@ -3,31 +3,40 @@
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
 
-from checks.outside.record import ROUND_S, SKEW_S, Booked, Booking, Holding, Json, Receipt, Record
+from checks.outside.record import RELAYS, ROUND_S, SKEW_S, Booked, Booking, Holding, Json, Receipt, Record
 
 
 def add_receipts(record: Record, site: str, lines: Iterable[Json]) -> None:
-    """A dataset that a new lead finds gone was freed by the old one. Chunks that it finds gone were not."""
-    held: dict[str, list[Receipt]] = defaultdict(list)
-    ordered, stale = set[str](), set[str]()
+    """A dataset that a mover finds gone at its start was freed. Chunks that it finds gone were not.
+
+    The site's bookings are the latest of all its movers. Those of a relay each have a store of their own.
+    """
+    stores: dict[str, dict[str, list[Receipt]]] = defaultdict(lambda: defaultdict(list))
+    ordered: dict[str, dict[str, list[Json]]] = defaultdict(dict)
+    restarted: set[str] = set()
     for line in _on_the_right_date(lines):
+        mover = line.get("mover", "")
+        held = stores[holder := mover if site in RELAYS else ""]
         if line["event"] == "booked":  # after a start, the first such line leaves out what is no longer booked
-            for dataset, rows in (dict.fromkeys(stale, ()) | line["datasets"]).items():
+            changed = dict.fromkeys(ordered[mover] if mover in restarted else (), ()) | line["datasets"]
+            ordered[mover] = {dataset: rows for dataset, rows in (ordered[mover] | changed).items() if rows}
+            restarted.discard(mover)
+            for dataset in changed:
+                rows = dict.fromkeys(tuple(row) for each in ordered.values() for row in each.get(dataset, ()))
                 bookings = [Booking(sender, site, round_ * ROUND_S, *run) for sender, round_, *run in rows]
                 record.booked.append(Booked(site, dataset, line["t"], bookings))
-                (ordered.add if rows else ordered.discard)(dataset)
-            stale = set()
         elif line["event"] == "transfer":
             size_bytes = line["bytes"] - line["resumed_bytes"]
-            record.receipts.append(Receipt(site, line["from"], line["dataset"], line["chunk"], size_bytes, line["t"]))
-            held[line["dataset"]].append(record.receipts[-1])
+            receipt = Receipt(site, line["from"], line["dataset"], line["chunk"], size_bytes, line["t"], mover=holder)
+            record.receipts.append(receipt)
+            held[line["dataset"]].append(receipt)
         elif line["event"] in ("dropped", "holds"):
             for dataset in [line["dataset"]] if line["event"] == "dropped" else list(held):
                 for each in (each for each in held[dataset] if _frees(line, each)):
                     each.freed_s = line["t"]
                 held[dataset] = [each for each in held[dataset] if not _frees(line, each)]
         if line["event"] == "holds":
-            stale = ordered.copy()
+            restarted.add(mover)
             chunks = {dataset: sum(end - first for first, end in runs) for dataset, runs in line["datasets"].items()}
             record.holdings.append(Holding(site, line["t"], chunks))
 

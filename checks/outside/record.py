@@ -14,10 +14,10 @@ LINKS = tuple(tuple(pair) for pair in ["ar", "ab", "ac", "br", "bs", "cs", "cd",
 SOURCES, SINKS, RELAYS = tuple("abcd"), tuple("efg"), tuple("rs")
 LEAF = ("g", "rg")
 """A site with one link, and that link. No copy to anywhere else needs them."""
-CREWS = {"a": 3, "b": 2, "r": 2, "s": 3, "e": 3, "f": 2}
-"""How many movers these sites have in the phases `crews` and `leases`."""
-LEASES_S = {"crews": SLOT_S / 10, "leases": SLOT_S / 24}
-"""The phases with several movers, and when a third of their faults end: as a connection or a lease runs out."""
+MOVER_COUNTS = {"a": 3, "b": 2, "r": 2, "s": 3, "e": 3, "f": 2}
+"""How many movers these sites have in the phases `machines` and `silences`."""
+CRITICAL_S = {"machines": SLOT_S / 10, "silences": SLOT_S / 8}
+"""The phases with several movers, and when a third of their faults end: just before, or as, a mover is given up."""
 ROUND_S = SLOT_S / 4
 SILENCE_S = SLOT_S / 4
 """After this a site counts as down."""
@@ -123,6 +123,8 @@ class Receipt(Struct):
     """Without what had come before, over any link."""
     at_s: float
     freed_s: float = NEVER_S
+    mover: str = ""
+    """Which one has it, if the site is a relay with several."""
 
 
 class Booking(Struct, frozen=True, array_like=True):

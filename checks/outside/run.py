@@ -13,9 +13,9 @@ from checks.outside.lab_users import LabUsers
 from checks.outside.receipts import add_receipts
 from checks.outside.record import (
     CHUNK_BYTES,
-    CREWS,
-    LEASES_S,
+    CRITICAL_S,
     LINKS,
+    MOVER_COUNTS,
     RATE_BPS,
     RELAYS,
     SINKS,
@@ -56,20 +56,20 @@ PHASES: dict[str, list[Lane]] = {
         (Faults.bit_flip, Faults.bit_flip, Faults.changed_source),
         (Faults.planned_change, Faults.declared_loss),
     ],
-    "crews": [
-        *[(Faults.crew,)] * 4,
-        (Faults.publishing_crew,),
+    "machines": [
+        *[(Faults.machine,)] * 4,
+        (Faults.publishing_machine,),
         (Faults.controller, Faults.controller, Faults.member),
         (Faults.leaf_loss, Faults.pause),
         *_PLANNED,
     ],
 }
-"""The first three take no capacity away, so no miss is excusable. In `leaf` and `crews`, only one at the leaf is."""
-PHASES["leases"] = PHASES["crews"]
+"""The first three take no capacity away, so no miss is excusable. In `leaf` and `machines`, only one at the leaf is."""
+PHASES["silences"] = PHASES["machines"]
 
 
 def run_phase(phase: str, seed: int, seconds: float, folder: Path) -> Record:
-    record, movers = Record(phase, seed), CREWS if phase in LEASES_S else {}
+    record, movers = Record(phase, seed), MOVER_COUNTS if phase in CRITICAL_S else {}
     with Lab(TOPOLOGY, SETTINGS, folder, movers=movers) as lab:
         start_on_fast_wires(lab)
         asyncio.run(_play(lab, record, time.time() + seconds))
@@ -112,7 +112,7 @@ async def _play(lab: Lab, record: Record, until_s: float) -> None:
         watchers = [tasks.create_task(job) for job in endless + [witness.follow_events(api, c) for c in api.urls]]
         faults = Faults(lab, api, record)
         if lab.names.further_movers:
-            watchers.append(tasks.create_task(faults.crews.follow_status()))
+            watchers.append(tasks.create_task(faults.machines.follow_status()))
         await asyncio.gather(
             LabUsers(lab, api, witness, record, until_s).run(dice("users")),
             *(_strike(faults, lane, dice(n), until_s) for n, lane in enumerate(PHASES[record.phase])),

@@ -6,9 +6,9 @@ from concurrent.futures import ProcessPoolExecutor
 import msgspec
 
 from checks.outside.planted import RULES, Plant, Rule, catches
-from checks.outside.planted_crews import CREW_RULES
 from checks.outside.planted_further import APART_RULES, FURTHER_RULES, LONE_RULES
-from checks.outside.record import APART, DRILLS, LEASES_S, Record, seconds
+from checks.outside.planted_machines import MACHINE_RULES
+from checks.outside.record import APART, CRITICAL_S, DRILLS, Record, seconds
 from checks.outside.rules.facts import Facts
 from checks.outside.rules.wires import share_of_full_slots
 
@@ -40,7 +40,7 @@ def _rules(phase: str) -> dict[Rule, Plant]:
     return (
         RULES
         | FURTHER_RULES
-        | (CREW_RULES if phase in LEASES_S else LONE_RULES)
+        | (MACHINE_RULES if phase in CRITICAL_S else LONE_RULES)
         | (APART_RULES if phase == APART else {})
     )
 

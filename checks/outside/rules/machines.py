@@ -52,9 +52,11 @@ def budget_is_shared(facts: Facts) -> Findings:
 
 
 def fetched_once(facts: Facts) -> Findings:
-    """No site fetches a verified chunk again, unless it freed it when no promise wanted it there"""
+    """No site fetches a verified chunk again, unless no promise wanted it, or a relay lost it with a mover"""
     for first, second, twice in receipts_in_pairs(facts):
-        yield fetched_twice(facts, first, second) if twice else None
+        faults = facts.faults(first.at_s - SILENCE_S, second.at_s, "nothing")
+        is_lost = first.mover != second.mover and any(first.mover in fault.targets for fault in faults)
+        yield fetched_twice(facts, first, second) if twice and not is_lost else None
 
 
 def wires_agree(facts: Facts) -> Findings:
@@ -73,7 +75,7 @@ def wires_agree(facts: Facts) -> Findings:
 
 
 def replicas_stay_right(facts: Facts) -> Findings:
-    """A replica that has landed stays whole and right, whichever mover wakes or takes the lead"""
+    """A replica that has landed stays whole and right, whichever mover wakes or becomes the steward"""
     for look in facts.record.last_looks:
         route = f"DELETE /datasets/{look.dataset}/replicas/{look.site}"
         if not any(ask.path == route and ask.status < 300 and ask.sent_s < look.end_s for ask in facts.record.asks):
@@ -91,7 +93,7 @@ def publishing_survives(facts: Facts) -> Findings:
 
 
 def _is_away(facts: Facts, mover: str, status: Ask) -> bool | None:
-    """None while news may be on its way: after a fault of the mover, of its lead or of the controllers."""
+    """None while news may be on its way: after a fault of the mover, of its steward or of the controllers."""
     since_s, until_s = status.sent_s, status.answered_s
     if any(status.body["leader"] in fault.targets for fault in facts.faults(since_s - SILENCE_S, until_s)):
         return None
@@ -101,8 +103,8 @@ def _is_away(facts: Facts, mover: str, status: Ask) -> bool | None:
                 return True
             if fault.kind == "freeze" or fault.detail == "leads" or since_s < fault.end_s + _JOIN_S + _HEARTBEAT_S:
                 return None
-    crew = (f for f in facts.faults(since_s - SILENCE_S, until_s) if f.targets and f.targets[0][0] == mover[0])
-    unsettled = any(f.detail != "follows" for f in crew if f.harm == "nothing")
+    others = (f for f in facts.faults(since_s - SILENCE_S, until_s) if f.targets and f.targets[0][0] == mover[0])
+    unsettled = any(f.detail != "follows" for f in others if f.harm == "nothing")
     return None if unsettled or facts.faults(since_s - SILENCE_S, until_s, "controller") else False
 
 

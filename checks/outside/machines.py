@@ -9,26 +9,26 @@ from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
 
 from checks.outside.api import Api
-from checks.outside.record import CREWS, LEASES_S, SILENCE_S, SOURCES, Fault, Record
+from checks.outside.record import CRITICAL_S, MOVER_COUNTS, SILENCE_S, SOURCES, Fault, Record
 from checks.outside.trees import write_sparse_tree
 from duecast.lab import Lab
 
 _STOP_S = 10.0
 
 
-class Crews:
+class Machines:
     def __init__(self, lab: Lab, api: Api, record: Record) -> None:
         self._lab, self._api, self._record = lab, api, record
-        self._turns = {site: asyncio.Lock() for site in CREWS}
+        self._turns = {site: asyncio.Lock() for site in MOVER_COUNTS}
 
     async def strike(self, dice: random.Random) -> None:
-        async with self._turn(dice.choice(list(CREWS))) as site:
+        async with self._turn(dice.choice(list(MOVER_COUNTS))) as site:
             await self._hurt(await self._victims(site, dice), dice)
 
     async def publish_under_fire(self, dice: random.Random) -> None:
         """The same tree is also published by a lone mover that nobody hurts. Both must give it the same id."""
-        name, lone = f"twin-{dice.getrandbits(32)}", next(site for site in SOURCES if site not in CREWS)
-        async with self._turn(dice.choice([site for site in SOURCES if site in CREWS])) as site:
+        name, lone = f"twin-{dice.getrandbits(32)}", next(site for site in SOURCES if site not in MOVER_COUNTS)
+        async with self._turn(dice.choice([site for site in SOURCES if site in MOVER_COUNTS])) as site:
             here, there = (self._lab.layout.root(each) / name for each in (site, lone))
             await asyncio.to_thread(write_sparse_tree, here, 200_000_000, dice)
             await asyncio.to_thread(shutil.copytree, here, there, copy_function=os.link)
@@ -49,25 +49,25 @@ class Crews:
         """The site's movers are given time to be back at work before the next strike."""
         async with self._turns[site]:
             yield site
-            await asyncio.sleep(SILENCE_S + LEASES_S["crews"])
+            await asyncio.sleep(SILENCE_S + CRITICAL_S["machines"])
 
     async def _victims(self, site: str, dice: random.Random) -> dict[str, str]:
-        """More often than not the lead, and at times all but one. With the state that each was last shown in."""
+        """More often than not the steward, and at times all but one. With the state that each was last shown in."""
         sites = (await self._api.ask("status", "GET /status")).body["sites"]
         states = {mover["name"]: mover["state"] for each in sites if each["name"] == site for mover in each["movers"]}
-        names = dice.sample(self._lab.names.movers(site), CREWS[site])
+        names = dice.sample(self._lab.names.movers(site), MOVER_COUNTS[site])
         if dice.random() < 0.4:
             names.sort(key=lambda name: states.get(name) != "leads")
-        return {name: states.get(name, "unknown") for name in names[: dice.choice((1, 1, CREWS[site] - 1))]}
+        return {name: states.get(name, "unknown") for name in names[: dice.choice((1, 1, MOVER_COUNTS[site] - 1))]}
 
     async def _hurt(self, victims: dict[str, str], dice: random.Random, after_s: float = 0.0) -> None:
         await asyncio.sleep(after_s)
         await asyncio.gather(*(self._fail(*victim, random.Random(dice.random())) for victim in victims.items()))
 
     async def _fail(self, name: str, state: str, dice: random.Random) -> None:
-        """A third of the faults end just as the lease does, when two movers are most likely to disagree."""
+        """A third of the faults end about when the leader gives the mover up, and they are most likely to disagree."""
         daemons, kind = self._lab.daemons, dice.choice(("leave", "kill", "freeze", "freeze"))
-        lasts_s = LEASES_S[self._record.phase] * dice.choice(
+        lasts_s = CRITICAL_S[self._record.phase] * dice.choice(
             (dice.uniform(0.7, 1.4), dice.uniform(0.1, 4), dice.uniform(4, 9))
         )
         fault = Fault(kind, "nothing", [name], time.time(), detail=state)

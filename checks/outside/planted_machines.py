@@ -4,7 +4,7 @@ from msgspec.structs import replace
 
 from checks.outside.planted import Plant, Rule
 from checks.outside.record import RATE_BPS, Ask, Heard, Look, Record
-from checks.outside.rules import crews
+from checks.outside.rules import machines
 
 
 def _called_down(record: Record, yes: Ask) -> None:
@@ -38,11 +38,11 @@ def _misnamed(record: Record, yes: Ask) -> None:
     record.asks.append(replace(first, body={"dataset": first.body["dataset"] | {"id": "another"}}))
 
 
-CREW_RULES: dict[Rule, Plant] = {
-    crews.site_stays_up: _called_down,
-    crews.status_is_true: _two_leads,
-    crews.budget_is_shared: _share_lent_twice,
-    crews.fetched_once: fetched_again,
-    crews.replicas_stay_right: overwritten,
-    crews.publishing_survives: _misnamed,
+MACHINE_RULES: dict[Rule, Plant] = {
+    machines.site_stays_up: _called_down,
+    machines.status_is_true: _two_leads,
+    machines.budget_is_shared: _share_lent_twice,
+    machines.fetched_once: fetched_again,
+    machines.replicas_stay_right: overwritten,
+    machines.publishing_survives: _misnamed,
 }
