@@ -7,7 +7,7 @@ import time
 from pathlib import Path
 
 from checks.outside.api import Api
-from checks.outside.record import LEASES_S, SOURCES, Fault, Json, Record
+from checks.outside.record import CRITICAL_S, SOURCES, Fault, Json, Record
 from checks.outside.trees import flip_a_bit, folder_name, write_tree
 from checks.outside.users import HASHING_S, Users
 from checks.outside.witness import Witness
@@ -34,7 +34,7 @@ class LabUsers(Users):
     async def _before_removal(self, dataset: Json, holders: list[str], dice: random.Random) -> None:
         if holders and self._record.phase == "storm" and dice.random() < 0.2:
             await self._spoil_and_ask_again(f"{dataset['name']}.spoilt", dataset, holders[0], dice)
-        if self._record.phase in LEASES_S:
+        if self._record.phase in CRITICAL_S:
             await asyncio.sleep(_KEPT_S)
             for site in holders:
                 self._record.last_looks.append(await self._witness.look(dataset["id"], site))

@@ -2,6 +2,7 @@
 
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
+from typing import Any
 
 from checks.outside.record import RELAYS, ROUND_S, SKEW_S, Booked, Booking, Holding, Json, Receipt, Record
 
@@ -12,7 +13,7 @@ def add_receipts(record: Record, site: str, lines: Iterable[Json]) -> None:
     The site's bookings are the latest of all its movers. Those of a relay each have a store of their own.
     """
     stores: dict[str, dict[str, list[Receipt]]] = defaultdict(lambda: defaultdict(list))
-    ordered: dict[str, dict[str, list[Json]]] = defaultdict(dict)
+    ordered: dict[str, dict[str, list[Any]]] = defaultdict(dict)
     restarted: set[str] = set()
     for line in _on_the_right_date(lines):
         mover = line.get("mover", "")
@@ -22,7 +23,7 @@ def add_receipts(record: Record, site: str, lines: Iterable[Json]) -> None:
             ordered[mover] = {dataset: rows for dataset, rows in (ordered[mover] | changed).items() if rows}
             restarted.discard(mover)
             for dataset in changed:
-                rows = dict.fromkeys(tuple(row) for each in ordered.values() for row in each.get(dataset, ()))
+                rows = [row for each in ordered.values() for row in each.get(dataset, ())]
                 bookings = [Booking(sender, site, round_ * ROUND_S, *run) for sender, round_, *run in rows]
                 record.booked.append(Booked(site, dataset, line["t"], bookings))
         elif line["event"] == "transfer":
