@@ -218,7 +218,10 @@ class Pairs:
                     loads[sender] += dataset.bytes_in(misplaced)
                     wanted, is_uneven = wanted & ~misplaced, True
             loads.update({sender: dataset.bytes_in(wanted & chunks) for sender, chunks in owned.items()})
-        return loads if is_uneven else None
+        # A small chunk must not be left to crawl at a tiny part of the rate.
+        return (
+            Counter({each: max(load, settings.chunk_bytes) for each, load in (+loads).items()}) if is_uneven else None
+        )
 
     def _renew(self, link: int) -> None:
         for site in self._backbone.tails[link], self._backbone.heads[link]:
