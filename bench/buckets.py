@@ -10,8 +10,6 @@ from pathlib import Path
 from tempfile import TemporaryDirectory
 
 from duecast.lab.files import write_noise
-from duecast.mover.storage.buckets.tree import BucketTree
-from duecast.mover.storage.interface import BLOCK_BYTES
 from tests.mover.storage.media import BucketSite, FolderSite, fill, lacking
 from tests.mover.weed import Weed
 
@@ -32,11 +30,9 @@ def measure(folder: Path, weed: Weed, files: int, file_bytes: int) -> None:
         start_s = time.monotonic()
         copy.land(0.0)
         report("landing", start_s)
-        for block_bytes in BLOCK_BYTES, BucketTree.block_bytes:
-            BucketTree.block_bytes = block_bytes
-            start_s = time.monotonic()
-            assert not lacking(copy)
-            report(f"verifying in blocks of {BucketTree.block_bytes >> 20} MiB", start_s)
+        start_s = time.monotonic()
+        assert not lacking(copy)
+        report("verifying", start_s)
 
 
 if __name__ == "__main__":

@@ -3,11 +3,12 @@
 python -m bench.huge messages         orders and inventories of a copy to 30 sites, in the simulator, and the worst case
 python -m bench.huge movers [FILES]   real movers publish it, and one fetches its manifest and two of its chunks
 
-The files are sparse, and all zeros. Reading 200 TB of them would take a day, so the publishing mover hashes only the
-first chunk and those with the listing, and repeats the first hash for the rest. All else is the real thing.
+The files are sparse, and all zeros. Reading 200 TB of them would take a day, so the publishing mover reads only the
+listing, and knows the hash of so many zeros. All else is the real thing.
 """
 
 import asyncio
+import functools
 import os
 import statistics
 import sys
@@ -19,19 +20,22 @@ from tempfile import TemporaryDirectory
 from unittest.mock import patch
 
 import msgspec
+from blake3 import blake3
 from msgspec.structs import replace
 
 from bench.movers import Bench, peak_mib
 from bench.race.course import LAB, draw
 from duecast.controller.state_machine import Core, Output
-from duecast.dataset.manifest import HASH_BYTES, decode_manifest
+from duecast.dataset.blocks import LISTING, Block
+from duecast.dataset.manifest import decode_manifest
 from duecast.model.chunks import MAX_CHUNKS, from_runs, runs
 from duecast.model.orders import Duty, Fetch, Holding, Inventory, Orders, Pull
 from duecast.model.scenario import ScenarioRequest
 from duecast.model.settings import Settings
 from duecast.model.units import TB
-from duecast.mover.storage.survey import Hasher
-from duecast.mover.storage.tree import Tree
+from duecast.mover.scheduler import Where
+from duecast.mover.storage import survey
+from duecast.mover.storage.chunks import Place
 from duecast.simulator.summary import simulate
 from tests.mover.rig import until
 
@@ -80,10 +84,17 @@ def messages() -> None:
     print(f"every other chunk: {len(encode(holding)) / 1000:.0f} kB, {times}")
 
 
-def hashes_of_zeros(hasher: Hasher, tree: Tree) -> bytes:
-    manifest = tree.manifest
-    zeros = (tree.size_bytes - manifest.listing_bytes) // manifest.chunk_bytes
-    return hasher.hash_range(tree, 0, 1) * zeros + hasher.hash_range(tree, zeros, len(manifest.hashes) // HASH_BYTES)
+@functools.lru_cache
+def hash_of_zeros(size_bytes: int) -> bytes:
+    return blake3(bytes(size_bytes)).digest()
+
+
+def hashes_of_zeros(place: Place, blocks: list[Block]) -> tuple[bytes, int]:
+    digests = (
+        blake3(place.read(*block[:3])).digest() if block.part == LISTING else hash_of_zeros(block.size_bytes)
+        for block in blocks
+    )
+    return b"".join(digests), sum(block.size_bytes for block in blocks)
 
 
 def write_sparse(top: Path, files: int) -> None:
@@ -108,9 +119,7 @@ async def movers(bench: Bench) -> None:
             f"published in {time.time() - start_s:.0f} s: {dataset.chunks} chunks of {dataset.chunk_bytes / 1e9:.2f} GB"
         )
         print(f"manifest {len(data) / 1e6:.2f} MB, checked in {took_ms(decode_manifest, data, dataset.id):.0f} ms")
-        print(
-            f"listing {manifest.listing_bytes / 1e6:.0f} MB; {dataset.packed_bytes / dataset.size_bytes:.0%} is packed"
-        )
+        print(f"listing {manifest.layout.listing_bytes / 1e6:.0f} MB; headers {manifest.headers_bytes / 1e6:.0f} MB")
         fetches = tuple(Fetch(dataset.id, chunk, chunk + 1, 0, True) for chunk in (0, dataset.chunks - 1))
         start_s = time.time()
         await rig.send(Orders("b", 1, 0, 0.0, (Pull("a", ((0.0, bench.rate_bps),), 0, fetches),), {}, (Duty(dataset),)))
@@ -125,7 +134,9 @@ def main(folder: Path, name: str, files: str = "1000000") -> None:
     if name == "messages":
         messages()
         return
-    with patch.object(Hasher, "hashes", hashes_of_zeros):  # the movers are forked here
+    with patch.multiple(
+        survey, _hash_blocks=hashes_of_zeros, where_to_hash=lambda *_: Where.HERE
+    ):  # the movers are forked here
         bench = Bench(folder, "a-b", shaped=False, chunk_bytes=Settings().chunk_bytes)
     write_sparse(bench.rig.data / "set", int(files))
     asyncio.run(movers(bench))

@@ -45,7 +45,9 @@ def test_a_bucket_that_garbles_what_it_is_given_gets_no_marker(
                 copy.land(1.0)
         assert not site.has_appeared(copy.location)
         assert site.files(land(site, original).location) == {"file": b"right"}
-        assert copy.footprint == Footprint(Space(4 * 4096, 5))  # its folder, manifest, held, origin and listing
+        assert copy.footprint == Footprint(
+            Space(4 * 4096, 6)
+        )  # its folder, manifest, held, origin, listing and headers
         assert json.loads(weed.get(f"{copy.location}.complete"))["id"] == copy.stored.dataset.id
         weed.delete(f"{copy.location}.complete")
         assert (copy.has_vanished(), lacking(copy)) == (True, 1)
@@ -169,10 +171,10 @@ async def test_an_upload_stands_still_while_an_earlier_promise_runs(
     """Small files and a large one go different ways."""
     scheduler, reads, read = Scheduler(Turns(float, 60)), [], DiskCopy._read_parts
 
-    def slow_read(copy: DiskCopy, offset: int, size_bytes: int) -> bytes:
+    def slow_read(copy: DiskCopy, part: int, offset: int, size_bytes: int) -> bytes:
         reads.append(offset)
         time.sleep(0.02 if size_bytes > 1 else 0.1)
-        return read(copy, offset, size_bytes)
+        return read(copy, part, offset, size_bytes)
 
     def reads_meanwhile() -> int:
         before = len(reads)

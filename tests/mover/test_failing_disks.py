@@ -15,6 +15,7 @@ from typing import Any
 
 import pytest
 
+from duecast.dataset.manifest import decode_manifest
 from duecast.model.chunks import members
 from duecast.model.dataset import Dataset
 from duecast.model.orders import Duty, Fetch, Orders, Pull
@@ -65,9 +66,10 @@ def part(rig: Rig, site: str) -> Path:
 def wrong_chunks(rig: Rig, site: str, dataset: Dataset) -> list[int]:
     """Those that the site says it holds, and whose bytes on its disk are not the source's."""
     kept, right = part(rig, site).read_bytes(), (rig.data / "noise" / "file").read_bytes()
-    places = {
-        chunk: slice(chunk * CHUNK_BYTES, (chunk + 1) * CHUNK_BYTES) for chunk in members(rig.held(site, dataset))
-    }
+    manifest = decode_manifest((rig.folder / site / "datasets" / dataset.id / "manifest").read_bytes(), dataset.id)
+    before = [manifest.chunk(chunk).header_offset + manifest.layout.listing_bytes for chunk in range(dataset.chunks)]
+    starts = [*(max(0, chunk * CHUNK_BYTES - size_bytes) for chunk, size_bytes in enumerate(before)), len(right)]
+    places = {chunk: slice(starts[chunk], starts[chunk + 1]) for chunk in members(rig.held(site, dataset))}
     return [chunk for chunk, place in places.items() if kept[place] != right[place]]
 
 
@@ -140,6 +142,7 @@ HOLES: dict[str, Callable[[Path], object]] = {
     "halved": lambda path: os.truncate(path, path.stat().st_size // 2),
     "deleted": Path.unlink,
     "its folder deleted": lambda path: shutil.rmtree(path.parent),
+    "its dataset's folder deleted": lambda path: shutil.rmtree(path.parent.parent),
 }
 OTHER_HARMS: dict[str, Callable[[Path], object]] = {
     "one byte short": lambda path: os.truncate(path, path.stat().st_size - 1),

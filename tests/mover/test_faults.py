@@ -23,8 +23,7 @@ from duecast.mover import protocol
 from duecast.mover.daemon import run_mover
 from duecast.mover.protocol import Ask, Have, Pace, Ping, Refusal, Watch
 from duecast.mover.state_machine.inlet import Inlet
-from duecast.mover.storage.copy import DiskCopy
-from duecast.mover.storage.parts import Parts
+from duecast.mover.storage.chunks import ChunkSink
 from duecast.mover.transfer import lanes
 from tests.mover import impostors
 from tests.mover.rig import CHUNK_BYTES, Rig, until
@@ -48,7 +47,7 @@ async def lands_intact(rig: Rig, site: str, dataset: Dataset) -> None:
 
 
 def segment(rig: Rig, site: str) -> Path:
-    return next((rig.folder / site).glob("datasets/*/segment-0"))
+    return next((rig.folder / site).glob("datasets/*/*/large-0"))
 
 
 async def test_a_chunk_resumes_from_another_holder_when_its_relay_stops(rig: Rig) -> None:
@@ -159,12 +158,12 @@ async def test_after_a_restart_the_first_report_has_only_what_is_really_there(ri
 
 
 async def test_nothing_is_reported_before_it_is_synced(rig: Rig, monkeypatch: pytest.MonkeyPatch) -> None:
-    def full(_: Parts) -> None:
+    def full(_: ChunkSink) -> None:
         raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
 
     dataset = await rig.publish_noise("a", 10 * CHUNK_BYTES)
     with monkeypatch.context() as patch:
-        patch.setattr(Parts, "sync", full)
+        patch.setattr(ChunkSink, "commit", full)
         await rig.order("b", dataset, "a")
         await until(lambda: "No space left" in rig.troubles("b"))
         assert not rig.held("b", dataset)
@@ -177,24 +176,24 @@ async def test_nothing_is_reported_before_it_is_synced(rig: Rig, monkeypatch: py
 async def test_a_write_that_fails_is_reported_as_a_typed_failure(
     rig: Rig, monkeypatch: pytest.MonkeyPatch, code: int, failure: SiteFailure
 ) -> None:
-    def fail(_: Parts) -> None:
+    def fail(_: ChunkSink) -> None:
         raise OSError(code, os.strerror(code))
 
     dataset = await rig.publish_noise("a", 10 * CHUNK_BYTES)
-    monkeypatch.setattr(Parts, "sync", fail)
+    monkeypatch.setattr(ChunkSink, "commit", fail)
     await rig.order("b", dataset, "a")
     await until(lambda: failure in rig.inventories["b"][-1].failures)
     assert (rig.inventories["a"][-1].failures, rig.inventories["b"][-1].failures) == ((), (failure,))
 
 
 async def test_a_stuck_disk_is_not_blamed_on_the_link(rig: Rig, monkeypatch: pytest.MonkeyPatch) -> None:
-    dataset, unstuck, sync = await rig.publish_noise("a", 30 * CHUNK_BYTES), threading.Event(), Parts.sync
+    dataset, unstuck, sync = await rig.publish_noise("a", 30 * CHUNK_BYTES), threading.Event(), ChunkSink.commit
 
-    def stuck(parts: Parts) -> None:
+    def stuck(sink: ChunkSink) -> None:
         unstuck.wait(20)
-        sync(parts)
+        sync(sink)
 
-    monkeypatch.setattr(Parts, "sync", stuck)
+    monkeypatch.setattr(ChunkSink, "commit", stuck)
     monkeypatch.setattr(lanes, "MAX_COMMITS", 3)
     await rig.order("b", dataset, "a")
     await asyncio.sleep(1.5 * rig.cluster.settings.silence_s)
@@ -302,11 +301,11 @@ async def test_a_hostile_sender_gets_nothing_stored_and_delays_nothing_for_long(
         assert {line["from"] for line in rig.recorded("d", "transfer")} == {"c"}
 
 
-@pytest.mark.parametrize(("step", "fetched_again"), [("write", True), ("sync", False)])
+@pytest.mark.parametrize(("step", "fetched_again"), [("write", True), ("commit", False)])
 async def test_a_chunk_that_a_freeze_catches_on_its_way_to_the_disk_is_not_dated_across_it(
     rig: Rig, monkeypatch: pytest.MonkeyPatch, step: str, fetched_again: bool
 ) -> None:
-    dataset, work = await rig.publish_noise("a", CHUNK_BYTES // 2), getattr(Parts, step)
+    dataset, work = await rig.publish_noise("a", CHUNK_BYTES // 2), getattr(ChunkSink, step)
     loop, frozen_s, freeze_s = asyncio.get_running_loop(), list[float](), 0.6 * rig.cluster.settings.silence_s
 
     def frozen(*arguments: object) -> None:
@@ -316,7 +315,7 @@ async def test_a_chunk_that_a_freeze_catches_on_its_way_to_the_disk_is_not_dated
             time.sleep(freeze_s)
         work(*arguments)
 
-    monkeypatch.setattr(Parts, step, frozen)
+    monkeypatch.setattr(ChunkSink, step, frozen)
     await rig.order("b", dataset, "a")
     await lands_intact(rig, "b", dataset)
     (line,) = rig.recorded("b", "transfer")
@@ -327,14 +326,14 @@ async def test_a_chunk_that_a_freeze_catches_on_its_way_to_the_disk_is_not_dated
 async def test_a_mover_that_is_asked_to_stop_keeps_the_chunk_that_it_is_writing(
     rig: Rig, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    dataset, syncing, sync = await rig.publish_noise("a", CHUNK_BYTES - 1000), threading.Event(), DiskCopy.place
+    dataset, syncing, sync = await rig.publish_noise("a", CHUNK_BYTES - 1000), threading.Event(), ChunkSink.commit
 
-    def slow_sync(copy: DiskCopy, chunks: int) -> None:
-        sync(copy, chunks)
+    def slow_sync(sink: ChunkSink) -> None:
+        sync(sink)
         syncing.set()
         time.sleep(0.5)
 
-    monkeypatch.setattr(DiskCopy, "place", slow_sync)
+    monkeypatch.setattr(ChunkSink, "commit", slow_sync)
     await rig.order("b", dataset, "a")
     await until(syncing.is_set)
     await rig.stop("b")

@@ -11,26 +11,32 @@ from blake3 import blake3
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from duecast.dataset.listing import Entry, Kind, read_listing
-from duecast.dataset.manifest import Manifest, decode_manifest
+from duecast.dataset.blocks import PACK, Block, encode_header
+from duecast.dataset.listing import Entry, Kind, Layout, read_listing
+from duecast.dataset.manifest import ROW, Manifest, decode_manifest
 from duecast.model.errors import Invalid
 from duecast.mover import protocol
+from duecast.mover.storage.chunks import Staging
 from duecast.mover.storage.files import delete_tree
-from duecast.mover.storage.landing import build_tree
-from duecast.mover.storage.parts import Parts
+from duecast.mover.storage.interface import Damaged
+from duecast.mover.storage.landing import Builder
 
 TOP = Entry(Kind.FOLDER, 0, 0o755, 0, 0, b"")
-GOOD = Manifest(1, "name", 1000, 2, (1500,), 0, 52, bytes(64))
+GOOD = Manifest(2, "name", 1760, 1000, Layout(2, 0, 52, 1500), ROW.pack(b"", 104, 0, 1) + ROW.pack(b"", 208, 1, 1))
 VALUES = st.recursive(
     st.none() | st.integers(-(2**63), 2**64 - 1) | st.floats() | st.binary() | st.text() | st.just("d" * 64),
     lambda inner: st.lists(inner, max_size=4),
 )
 
 
-def manifest_for(entries: list[Entry]) -> tuple[Manifest, bytes]:
+def manifest_for(entries: list[Entry]) -> tuple[Manifest, bytes, bytes]:
+    """Of one chunk, with the listing and the header. Its small files are all zeros."""
     listing = b"".join(entry.encode() for entry in entries)
     pack_bytes = sum(entry.size_bytes for entry in entries if entry.kind == Kind.PACKED)
-    return Manifest(1, "name", 10**6, len(entries), (), pack_bytes, len(listing), bytes(32)), listing
+    blocks = [Block(0, 0, len(listing)), Block(PACK, 0, pack_bytes, blake3(bytes(pack_bytes)).digest())]
+    header, layout = encode_header(blocks, 0), Layout(len(entries), 0, len(listing), pack_bytes)
+    row = ROW.pack(blake3(header).digest(), len(header), 0, PACK)
+    return Manifest(2, "name", len(header) + len(listing) + pack_bytes, 10**6, layout, row), listing, header
 
 
 def mutations(data: bytes) -> st.SearchStrategy[bytes]:
@@ -45,8 +51,8 @@ def test_a_manifest_is_accepted_only_under_its_own_hash() -> None:
 
 
 def test_a_manifest_of_another_version_is_refused() -> None:
-    data = msgspec.msgpack.encode([2, *msgspec.structs.astuple(GOOD)[1:]])
-    with pytest.raises(Invalid, match="enum value 2"):
+    data = msgspec.msgpack.encode([3, *msgspec.structs.astuple(GOOD)[1:]])
+    with pytest.raises(Invalid, match="enum value 3"):
         decode_manifest(data, blake3(data).hexdigest())
 
 
@@ -61,7 +67,7 @@ def test_a_manifest_cannot_name_a_place_outside_the_store(name: str) -> None:
 def test_any_manifest_is_sound_or_refused(data: bytes) -> None:
     with contextlib.suppress(Invalid):
         manifest = decode_manifest(data, blake3(data).hexdigest())
-        assert len(manifest.hashes) == 32 * manifest.dataset().chunks
+        assert len(manifest.rows) == ROW.size * manifest.dataset().chunks
 
 
 @pytest.mark.parametrize(
@@ -72,15 +78,15 @@ def test_any_manifest_is_sound_or_refused(data: bytes) -> None:
         [Entry(Kind.PACKED, 1, 0o644, 0, 0, b"")],
         [Entry(Kind.PACKED, 1, 0o4755, 0, 0, b"setuid")],
         [Entry(Kind.PACKED, 0, 0o644, 0, 0, b"beside")],
-        [Entry(Kind.SEGMENT, 1, 0o644, 0, 5, b"unlisted")],
+        [Entry(Kind.LARGE, 1, 0o644, 0, 10**6, b"unlisted")],
         [Entry(Kind.LINK, 1, 0, 0, 0, b"link", b"/etc"), Entry(Kind.PACKED, 2, 0o644, 0, 0, b"through")],
         [Entry(Kind.LINK, 1, 0, 0, 0, b"twice", b"/etc"), Entry(Kind.FOLDER, 1, 0o755, 0, 0, b"twice")],
     ],
 )
 def test_a_hostile_listing_is_refused(entries: list[Entry]) -> None:
-    manifest, listing = manifest_for([TOP, *entries])
+    manifest, listing, _ = manifest_for([TOP, *entries])
     with pytest.raises(Invalid, match="listing"):
-        list(read_listing(io.BytesIO(listing).read, manifest))
+        list(read_listing(io.BytesIO(listing).read, manifest.layout))
 
 
 ENTRIES = st.builds(
@@ -99,19 +105,23 @@ ENTRIES = st.builds(
 @settings(deadline=None)
 @given(st.lists(ENTRIES, max_size=5), st.data())
 def test_no_listing_writes_outside_its_tree(entries: list[Entry], data: st.DataObject) -> None:
-    manifest, listing = manifest_for([TOP, *entries])
+    manifest, listing, header = manifest_for([TOP, *entries])
     with tempfile.TemporaryDirectory() as name:
         folder = Path(name)
         (folder / "victim").mkdir()
-        (folder / "pack").write_bytes(bytes(manifest.pack_bytes))
+        (folder / "staging").mkdir()
+        (folder / "staging" / "pack-0").write_bytes(bytes(manifest.layout.pack_bytes))
+        (folder / "headers").write_bytes(header)
         (folder / "listing").write_bytes(data.draw(st.just(listing) | mutations(listing)))
         before = (folder / "victim").stat()
-        (parts := Parts(folder, manifest)).look_for_changes()
-        with contextlib.suppress(Invalid):
-            build_tree(folder / "top", manifest, parts)
+        with (
+            contextlib.suppress(Damaged),
+            contextlib.closing(Builder(folder / "top", manifest, Staging(folder / "staging"))) as builder,
+        ):
+            builder.finish(0)
         assert (folder / "victim").stat() == before
         delete_tree(folder / "top")
-        assert sorted(path.name for path in folder.rglob("*")) == ["listing", "pack", "victim"]
+        assert sorted(path.name for path in folder.rglob("*")) == ["headers", "listing", "pack-0", "staging", "victim"]
 
 
 TAGS = st.sampled_from(

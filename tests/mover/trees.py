@@ -5,8 +5,8 @@ import random
 import stat
 from pathlib import Path
 
-TWINS = "006866829", "005136208"
-"""Contents for which `twin` gives ids with the same first 12 digits. They were found by trying 45 million."""
+TWINS = "000899473", "012784899"
+"""Contents for which `twin` gives ids with the same first 12 digits. They were found by trying 24 million."""
 
 
 def twin(top: Path, content: str) -> Path:

@@ -20,7 +20,6 @@ from duecast.mover.state_machine.state import MoverCore
 from duecast.mover.state_machine.stock import Stock
 from duecast.mover.state_machine.suspects import Suspects
 from duecast.mover.state_machine.troubles import Troubles
-from duecast.mover.state_machine.unsynced import UnsyncedChunks
 from duecast.planner.timetable.table import Timetable
 from tests.seeded.controller import Ledger
 
@@ -96,12 +95,9 @@ def _blame_the_destination(out: Output) -> Output:
     return out._replace(events=[guessed(each) if each.kind == "will_miss" else each for each in out.events])
 
 
-def _void_only_what_is_whole(real: Method, unsynced: UnsyncedChunks) -> Any:
-    written = unsynced._written_bytes.items()
-    half_written = {chunk: size for chunk, size in written if size < unsynced._dataset.bytes_in(1 << chunk)}
-    voided = real(unsynced)
-    unsynced._written_bytes.update(half_written)
-    return voided
+def _void_only_one(real: Method, suspects: Suspects) -> None:
+    real(suspects)
+    suspects._voided &= -suspects._voided
 
 
 def _land_only_once(real: Method, core: MoverCore, dataset: str, now_s: float) -> None:
@@ -158,16 +154,14 @@ BUGS = {
         lambda real, stock, chunks: real(Stock(stock.dataset, coming=stock.coming), chunks),
         ("no chunk is sent twice",),
     ),
-    "a failed sync spares what is half written": Bug(
-        UnsyncedChunks, "void", _void_only_what_is_whole, ("held means durable",)
-    ).under("fail_syncs"),
-    "a write to a full disk counts": Bug(UnsyncedChunks, "void", lambda *_: 0, ("held means durable",)).under(
-        "fill_disk"
+    "a failed sync spares what is half written": Bug(Suspects, "void", _void_only_one, ("held means durable",)).under(
+        "fail_syncs"
     ),
+    "a write to a full disk counts": Bug(Suspects, "void", lambda *_: 0, ("held means durable",)).under("fill_disk"),
     "a landing on a full disk is not tried again": Bug(
         MoverCore, "landing_ended", _land_only_once, ("it converges",)
     ).under("fill_disk"),
-    "a short file goes unnoticed": Bug(Suspects, "look", lambda *_: False, ("complete means intact",)).under(
+    "a short file goes unnoticed": Bug(Suspects, "before_landing", lambda *_: 0, ("complete means intact",)).under(
         "shorten_file"
     ),
     "a sender is not told who may fetch": _orders(

@@ -5,7 +5,6 @@ from dataclasses import dataclass
 from duecast.model.chunks import Chunks
 from duecast.model.dataset import Dataset
 from duecast.mover.state_machine.suspects import Suspects
-from duecast.mover.state_machine.unsynced import UnsyncedChunks
 
 
 @dataclass
@@ -33,31 +32,38 @@ class Parts:
 
     def __init__(self, dataset: Dataset, file: File) -> None:
         self._dataset, self._file = dataset, file
-        self._unsynced, self._suspects = UnsyncedChunks(dataset), Suspects[int]()
+        self._suspects = Suspects()
 
     def write(self, chunk: int, offset: int, size_bytes: int, *, fails: bool) -> None:
         file = self._file
-        if not self._unsynced.extend(chunk, offset, size_bytes):
-            return
-        self.suspects()
         if not offset:
-            self._suspects.clear(chunk)
+            self._look()
+            self._suspects.begin(chunk)
             file.dropped, file.cut_off = file.dropped & ~(1 << chunk), file.cut_off & ~(1 << chunk)
+        if not size_bytes or not self._suspects.may_hold(1 << chunk):
+            return
         file.dirty |= 1 << chunk
         file.touch()
-        self._suspects.stamps[0] = file.stamp
         if fails:
             file.dropped |= 1 << chunk
-            self._unsynced.void()
+            self._suspects.void()
 
     def sync(self, chunk: int, *, fails: bool) -> bool:
-        """Returns whether the chunk may be held. As in Linux, a failure drops the pages, and is reported only once."""
+        """Returns whether the chunk may be held. At worst a failure drops all pages, and is reported only once."""
         dirty, self._file.dirty = self._file.dirty, 0
         if fails:
             self._file.dropped |= dirty
-            self._unsynced.void()
-        return not fails and bool(self._unsynced.take(1 << chunk))
+            self._suspects.void()
+        if fails or not self._suspects.may_hold(1 << chunk):
+            return False
+        self._suspects.stamps[0] = self._file.stamp
+        self._suspects.under_way &= ~(1 << chunk)
+        return True
 
     def suspects(self) -> Chunks:
-        self._suspects.look(0, self._file.stamp, self._dataset.whole)
-        return self._suspects.chunks
+        self._suspects.under_way = 0
+        self._look()
+        return self._suspects.before_landing(self._dataset.whole if self._file.cut_off else 0)
+
+    def _look(self) -> None:
+        self._suspects.look(0, self._dataset.whole, lambda: self._file.stamp)

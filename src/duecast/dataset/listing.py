@@ -7,9 +7,11 @@ open. So a listing cannot even express a place outside its tree, or one that lie
 import struct
 from collections.abc import Callable, Iterator
 from enum import IntEnum
-from typing import NamedTuple
+from typing import Annotated, NamedTuple
 
-from duecast.dataset.manifest import Manifest
+from msgspec import Meta
+
+from duecast.model.dataset import LARGE_FILE_BYTES
 from duecast.model.errors import Invalid
 
 MAX_DEPTH = 256
@@ -22,9 +24,23 @@ _HEAD = struct.Struct("<BHHqQBH")
 
 class Kind(IntEnum):
     FOLDER = 0
-    SEGMENT = 1
+    LARGE = 1
     PACKED = 2
     LINK = 3
+
+
+_KINDS = tuple(Kind)
+_KEPT_BITS = 0o3777, 0o777, 0o777, 0
+
+
+class Layout(NamedTuple):
+    """What a listing adds up to."""
+
+    files: Annotated[int, Meta(ge=1, le=2**40)]
+    """Folders and links count too."""
+    large_files: Annotated[int, Meta(ge=0, le=2**40)]
+    listing_bytes: Annotated[int, Meta(ge=1, le=2**56)]
+    pack_bytes: Annotated[int, Meta(ge=0, le=2**56)]
 
 
 class Entry(NamedTuple):
@@ -42,19 +58,14 @@ class Entry(NamedTuple):
 
 def kept_mode(kind: Kind, mode: int) -> int:
     """Owners do not travel, so a set-id file would run as the mover. Links have no mode of their own."""
-    return mode & {Kind.FOLDER: 0o3777, Kind.LINK: 0}.get(kind, 0o777)
+    return mode & _KEPT_BITS[kind]
 
 
-def overhead_bytes(file_name: str) -> int:
-    """How much longer than the file is the stream of a one-file dataset, be it published alone or by its folder."""
-    return 2 * _HEAD.size + len(file_name.encode())
-
-
-def read_listing(read: Callable[[int], bytes], manifest: Manifest) -> Iterator[Entry]:
-    """Yields only entries that are safe to create, and raises Invalid unless they add up to the manifest."""
+def read_listing(read: Callable[[int], bytes], layout: Layout) -> Iterator[Entry]:
+    """Yields only entries that are safe to create, and raises Invalid unless they add up to the layout."""
     last_names: list[bytes] = []  # for each open folder, the name of its latest child
-    segments, pack_bytes, left_bytes = iter(manifest.segments), 0, manifest.listing_bytes
-    for number in range(manifest.files):
+    large_files, pack_bytes, left_bytes = 0, 0, layout.listing_bytes
+    for number in range(layout.files):
         entry = read_entry(read)
         left_bytes -= _HEAD.size + len(entry.name) + len(entry.target)
         if number:
@@ -65,23 +76,26 @@ def read_listing(read: Callable[[int], bytes], manifest: Manifest) -> Iterator[E
         if entry.kind == Kind.FOLDER:
             last_names.append(b"")
         pack_bytes += entry.size_bytes if entry.kind == Kind.PACKED else 0
-        if pack_bytes > manifest.pack_bytes or (entry.kind == Kind.SEGMENT and entry.size_bytes != next(segments, -1)):
+        large_files += entry.kind == Kind.LARGE
+        if pack_bytes > layout.pack_bytes or large_files > layout.large_files:
             raise Invalid("listing", f"the size of {entry.name!r} is not the manifest's")
         yield entry
-    if left_bytes or pack_bytes != manifest.pack_bytes or next(segments, None):
+    if left_bytes or (pack_bytes, large_files) != (layout.pack_bytes, layout.large_files):
         raise Invalid("listing", "does not add up to the manifest")
 
 
 def read_entry(read: Callable[[int], bytes]) -> Entry:
     try:
         kind, depth, mode, mtime_ns, size_bytes, name_bytes, target_bytes = _HEAD.unpack(read(_HEAD.size))
-        entry = Entry(Kind(kind), depth, mode, mtime_ns, size_bytes, read(name_bytes), read(target_bytes))
-    except (struct.error, ValueError):
+        entry = Entry(_KINDS[kind], depth, mode, mtime_ns, size_bytes, read(name_bytes), read(target_bytes))
+    except (struct.error, IndexError):
         raise Invalid("listing", "has an entry that cannot be read") from None
     if (len(entry.name), len(entry.target)) != (name_bytes, target_bytes):
         raise Invalid("listing", "is cut short")
     if (entry.kind == Kind.LINK) != bool(entry.target) or b"\0" in entry.target or target_bytes > MAX_TARGET_BYTES:
         raise Invalid("listing", f"{entry.name!r} has a bad target")
+    if (entry.kind == Kind.LARGE) != (size_bytes >= LARGE_FILE_BYTES):
+        raise Invalid("listing", f"{entry.name!r} has the wrong kind for its size")
     if mode != kept_mode(entry.kind, mode):
         raise Invalid("listing", f"{entry.name!r} has a forbidden mode")
     return entry

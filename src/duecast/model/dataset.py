@@ -12,10 +12,8 @@ DatasetId = Annotated[str, Meta(pattern=r"^[0-9a-f]{64}$", max_length=64, descri
 Name = Annotated[str, Meta(pattern=f"^{NAME_PATTERN}$")]
 Size = Annotated[int, Meta(ge=1, le=2**56)]
 
-SEGMENT_BYTES = 1 << 18
+LARGE_FILE_BYTES = 1 << 18
 """A file of this size or more is written once, in place. Smaller ones are packed, and written again on landing."""
-MAX_SEGMENTS = 1 << 16
-"""Further files are packed, however large."""
 
 
 class Dataset(Struct, frozen=True, gc=False):
@@ -60,6 +58,5 @@ def chunk_bytes_for(size_bytes: int, preferred_bytes: int) -> int:
 
 def described(id_: str, name: str, size_bytes: int, files: int, preferred_chunk_bytes: int) -> Dataset:
     """A dataset of which only the size and the number of files are known. The files are taken to be equally large."""
-    in_place = min(files, MAX_SEGMENTS) if files == 1 or size_bytes // files >= SEGMENT_BYTES else 0
-    packed_bytes = size_bytes * (files - in_place) // files
+    packed_bytes = 0 if files == 1 or size_bytes // files >= LARGE_FILE_BYTES else size_bytes
     return Dataset(id_, name, size_bytes, chunk_bytes_for(size_bytes, preferred_chunk_bytes), files, packed_bytes)

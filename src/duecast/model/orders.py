@@ -3,7 +3,7 @@
 Times are on the leader's clock. A mover converts them with `Orders.clock_s`, and never trusts its own date.
 """
 
-from typing import Annotated, Literal, TypeAlias
+from typing import Annotated, Literal, NamedTuple, TypeAlias
 
 from msgspec import Meta, Struct
 
@@ -141,6 +141,15 @@ class MoverState(Struct, frozen=True):
     state: MoverRole
     received_bytes: Count = 0
     """Since it started."""
+
+
+class Job(NamedTuple):
+    """Long work on a site's store, and how far it has got."""
+
+    verb: Literal["publishing", "verifying"]
+    subject: str
+    size_bytes: Count
+    done_bytes: Count = 0
 
 
 class Inventory(Struct, frozen=True):

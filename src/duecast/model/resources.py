@@ -10,13 +10,13 @@ from msgspec import Meta, Struct
 from msgspec.structs import astuple
 
 from duecast.model.chunks import Chunks
-from duecast.model.dataset import SEGMENT_BYTES, Dataset
+from duecast.model.dataset import LARGE_FILE_BYTES, Dataset
 
-DATASET_INODES = 10
-"""What a store keeps for a dataset besides its files: folders, the manifest, the listing, the pack and its notes."""
+DATASET_INODES = 14
+"""What a store keeps for a dataset besides its files: folders, manifest, listing, headers, pack and notes."""
 ENTRY_BYTES = 512
 """For each file: its name in a folder that may be half empty, and its inode where those come out of the same blocks."""
-MANIFEST_BYTES_PER_CHUNK = 33
+MANIFEST_BYTES_PER_CHUNK = 58
 OPENS_PER_CREATION = 3
 """A sender opens and reads this many files in the time that a landing takes to create one."""
 
@@ -89,8 +89,8 @@ class Footprint(NamedTuple):
 def chunks_footprint(dataset: Dataset, chunks: Chunks) -> Footprint:
     """What these chunks take at a site that builds no tree of them: a relay, or one whose replicas are in a bucket."""
     size_bytes = dataset.bytes_in(chunks)
-    segments = min(dataset.files, min(size_bytes, dataset.size_bytes - dataset.packed_bytes) // SEGMENT_BYTES)
-    return Footprint(size_bytes + dataset.chunks * MANIFEST_BYTES_PER_CHUNK, DATASET_INODES + segments)
+    large_files = min(dataset.files, min(size_bytes, dataset.size_bytes - dataset.packed_bytes) // LARGE_FILE_BYTES)
+    return Footprint(size_bytes + dataset.chunks * MANIFEST_BYTES_PER_CHUNK, DATASET_INODES + large_files)
 
 
 def landing_footprint(dataset: Dataset) -> Footprint:

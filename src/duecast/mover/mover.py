@@ -39,7 +39,7 @@ BUSY_CPU = 0.7
 
 class Mover:
     recovery_s = 5.0
-    """How long a start waits for everything to be hashed again, and for the probe. The rest goes on meanwhile."""
+    """How long a start waits for the store to be checked, and for the probe. The rest goes on meanwhile."""
     saving_gap = 0.5
     """Between two savings of the orders, as a share of `stall_s`."""
 
@@ -197,6 +197,7 @@ class Mover:
             "obeying": core.obeying,
             "free_bytes": self._inbox.free_bytes,
             "speeds": core.speedometer.speeds,
+            "jobs": [job._asdict() for job in self._keeper.store.jobs],
             "will_miss": [
                 call
                 for call in core.last_calls.raised.values()

@@ -1,30 +1,40 @@
 """Runs a site's local jobs in the order that `state_machine.turns` decides.
 
 Each job is plain blocking code on a thread of its own, which calls `give_way` between small steps. That returns at once
-while it is the job's turn, and otherwise waits for the next. The event loop gives out the turns.
+while it is the job's turn, and otherwise waits for the next. The event loop gives out the turns. A large job uses
+its turn to `spread` short tasks over the cores.
 """
 
 import asyncio
 import math
 import threading
 import time
-from collections.abc import Callable, Iterator
-from concurrent.futures import ThreadPoolExecutor
+from collections import deque
+from collections.abc import Callable, Generator, Iterable, Iterator
+from concurrent.futures import FIRST_COMPLETED, Future, ThreadPoolExecutor, wait
 from contextlib import contextmanager
+from enum import Enum, auto
+from functools import partial
 from typing import TypeVar
 
-from duecast.mover.state_machine.turns import MAX_STARTED, SLICE_S, Job, Turns
+from duecast.mover.state_machine.turns import BACKGROUND_SHARE, MAX_STARTED, SLICE_S, Job, Turns
+from duecast.mover.workers import Workers, cores
 
 _T = TypeVar("_T")
 
 MAX_PRESSED_S = 1.0
 BULK_BYTES = 1 << 16
 """A step of this size is mostly spent in the kernel or in hashing, where other threads can run beside it."""
+NARROW_S = 0.5
+"""After it has had to wait for a turn, a job keeps to the background's share of the cores for this long."""
+MAX_TIMED_SPEEDUP = 2.0
+"""Promises count on no more than this from spreading a job, since links and other programs may take the cores."""
 
 
 class _Runner(Job):
-    def __init__(self, dataset: str | None) -> None:
+    def __init__(self, dataset: str | None, workers: Workers | None = None) -> None:
         super().__init__(dataset)
+        self.workers = workers
         self.begin: Callable[[], None] | None = None
         """Set until it has had its first turn."""
         self.has_turn = threading.Event()
@@ -56,6 +66,55 @@ def give_way(step_bytes: int = 0) -> None:
         job.bulk, job.steps = step_bytes >= BULK_BYTES, job.steps + 1 + step_bytes // BULK_BYTES
         job.wait_for_turn()
         job.stepped_s = time.monotonic()
+
+
+class Where(Enum):
+    HERE = auto()
+    THREADS = auto()
+    """For tasks that spend their time outside the interpreter."""
+    PROCESSES = auto()
+
+
+def spread(tasks: Iterable[Callable[[], _T]], where: Where, step_bytes: int = BULK_BYTES) -> Generator[_T, None, None]:
+    """Yields the results of picklable tasks in order. None is still under way when it ends, however it ends.
+
+    Tasks begin only in the job's turn, so each should take a fraction of a second. Outside a job they run here.
+    """
+    job = _own.job
+    if where == Where.HERE or job is None or job.workers is None:
+        yield from (task() for task in tasks)
+        return
+    call = job.workers.call if where == Where.PROCESSES else lambda task: task()
+    begun, running, narrow_until_s = deque[Future[tuple[_T, float]]](), set[Future[tuple[_T, float]]](), 0.0
+    began_s, busy_s, all_cores = time.monotonic() - job.waited_s, 0.0, cores()
+
+    def take() -> _T:
+        nonlocal busy_s
+        result, took_s = begun.popleft().result()
+        busy_s += took_s
+        return result
+
+    with ThreadPoolExecutor(all_cores, "task") as pool:
+        for task in tasks:
+            width = all_cores if time.monotonic() > narrow_until_s else max(1, int(BACKGROUND_SHARE * all_cores))
+            while len(running) >= width:
+                running = wait(running, return_when=FIRST_COMPLETED).not_done
+            while begun and (begun[0].done() or len(begun) > 4 * all_cores):
+                yield take()
+            if not job.has_turn.is_set():
+                narrow_until_s = math.inf
+            give_way(step_bytes)
+            narrow_until_s = min(narrow_until_s, time.monotonic() + NARROW_S)
+            begun.append(pool.submit(call, partial(_timed_task, task)))
+            running.add(begun[-1])
+        while begun:
+            yield take()
+    job.waited_s -= max(0.0, busy_s / MAX_TIMED_SPEEDUP - (time.monotonic() - job.waited_s - began_s))
+
+
+def _timed_task(task: Callable[[], _T]) -> tuple[_T, float]:
+    began_s = time.monotonic()
+    return task(), time.monotonic() - began_s
 
 
 def is_abandoned() -> bool:
@@ -102,12 +161,20 @@ class Lock:
         _own.locks += 1
 
     def __exit__(self, *_: object) -> None:
+        self.release()
+
+    def try_acquire(self) -> bool:
+        _own.locks += (is_acquired := self._lock.acquire(blocking=False))
+        return is_acquired
+
+    def release(self) -> None:
         _own.locks -= 1
         self._lock.release()
 
 
 class Scheduler:
-    def __init__(self, turns: Turns) -> None:
+    def __init__(self, turns: Turns, workers: Workers | None = None) -> None:
+        self._workers = workers
         self._turns, self._pool = turns, ThreadPoolExecutor(2 * MAX_STARTED, "job")
         self._started: set[_Runner] = set()
         self._pressed_until_s = 0.0
@@ -116,7 +183,7 @@ class Scheduler:
 
     async def run(self, work: Callable[[], _T], dataset: str | None = None) -> _T:
         """Give the `dataset` if its promises wait for this work. Once begun, it goes on even if this is cancelled."""
-        loop, job = asyncio.get_running_loop(), _Runner(dataset)
+        loop, job = asyncio.get_running_loop(), _Runner(dataset, self._workers)
         outcome: asyncio.Future[_T] = loop.create_future()
 
         def on_thread() -> _T:

@@ -1,7 +1,7 @@
 """A site whose originals and replicas are directories, and one whose are in a bucket, as their users see them."""
 
 import uuid
-from contextlib import ExitStack
+from contextlib import ExitStack, closing
 from pathlib import Path
 from typing import Self
 
@@ -85,12 +85,27 @@ class BucketSite(FolderSite):
         return f"{place.rpartition('/')[2]}.complete" in self._weed.below(self.replicas)
 
 
+def read(copy: Copy, chunk: int) -> bytes:
+    return b"".join(copy.source(chunk).read())
+
+
+def write(copy: Copy, chunk: int, *pieces: bytes) -> None:
+    """As a mover does."""
+    with closing(copy.sink(chunk)) as sink:
+        try:
+            for piece in pieces:
+                sink.write(piece)
+            sink.commit()
+        except OSError:
+            copy.sink_failed()
+            raise
+    copy.confirm(1 << chunk)
+
+
 def fill(copy: Copy, source: Copy) -> Copy:
     for chunk in reversed(range(copy.stored.dataset.chunks)):
         if not copy.stored.held >> chunk & 1:
-            copy.write(chunk, 0, b"".join(source.read(chunk)))
-    copy.place(copy.stored.dataset.whole)
-    copy.confirm(copy.stored.dataset.whole)
+            write(copy, chunk, read(source, chunk))
     return copy
 
 

@@ -14,7 +14,7 @@ from duecast.model.errors import DuecastError
 from duecast.mover.storage.disk import DiskStore, open_store
 from duecast.mover.storage.interface import Copy, Damaged
 from tests.mover.disks import FlakyCalls
-from tests.mover.storage.media import CHUNK_BYTES
+from tests.mover.storage.media import CHUNK_BYTES, read, write
 from tests.mover.trees import describe
 
 FAILURES = OSError, Damaged, DuecastError
@@ -25,7 +25,7 @@ class Site:
 
     def __init__(self, folder: Path, kind: type[DiskStore], original: Copy) -> None:
         self.folder, self._kind, self._original = folder, kind, original
-        self._chunks = [b"".join(original.read(chunk)) for chunk in range(original.stored.dataset.chunks)]
+        self._chunks = [read(original, chunk) for chunk in range(original.stored.dataset.chunks)]
         self.replica = folder / "replicas" / original.stored.dataset.folder
         self.fetched = 0
         with open_store(folder, []):
@@ -55,10 +55,7 @@ class Site:
         for chunk, data in enumerate(self._chunks):
             if not copy.stored.held >> chunk & 1:
                 self.fetched += 1
-                copy.write(chunk, 0, data[:100])
-                copy.write(chunk, 100, data[100:])
-                copy.place(1 << chunk)
-                copy.confirm(1 << chunk)
+                write(copy, chunk, data[:100], data[100:])
 
     def land(self) -> None:
         for _ in range(20):

@@ -13,7 +13,7 @@ from duecast.model.errors import Invalid
 from duecast.mover.storage.buckets.client import Bucket
 from duecast.mover.storage.interface import Copy, Damaged
 from duecast.mover.storage.tree import Tree
-from tests.mover.storage.media import CHUNK_BYTES, BucketSite, FolderSite, fill, lacking, land
+from tests.mover.storage.media import CHUNK_BYTES, BucketSite, FolderSite, fill, lacking, land, read
 from tests.mover.trees import TWINS, awkward_tree, describe, flip_bit, twin
 
 FILES = {
@@ -167,7 +167,7 @@ def test_a_changed_original_is_not_served_and_never_repaired(site: FolderSite, o
     replica = land(other, published)
     site.put(f"{site.root}/set/large", changed["large"])
     with pytest.raises(Damaged):
-        list(published.read(2))
+        read(published, 2)
     assert lacking(published) == 1
     assert site.files(land(site, replica).location) == FILES
     assert site.files(f"{site.root}/set") == changed
@@ -175,7 +175,7 @@ def test_a_changed_original_is_not_served_and_never_repaired(site: FolderSite, o
 
 def test_damage_on_the_way_in_never_appears(site: FolderSite, original: Copy) -> None:
     copy = fill(site.store.create(original.manifest), original)
-    flip_bit(next(site.folder.glob("store/datasets/*/segment-0")), 0)
+    flip_bit(next(site.folder.glob("store/datasets/*/*/large-0")), 0)
     copy.land(0.0 if isinstance(site, BucketSite) else 1.0)  # a bucket's landing needs no time for a check beforehand
     assert (copy.stored.landed, site.has_appeared(copy.location), lacking(copy)) == (False, False, 1)
     assert site.files(land(site, original).location) == FILES

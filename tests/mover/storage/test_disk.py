@@ -6,18 +6,20 @@ import threading
 import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
+from typing import Any
 
 import pytest
 
-from duecast.dataset.listing import overhead_bytes
+from duecast.dataset.blocks import BLOCK_BYTES
+from duecast.lab.files import dataset_bytes
 from duecast.model.chunks import span
 from duecast.model.errors import Conflict, Invalid
-from duecast.mover.storage import index, parts, survey, syncing
+from duecast.mover.storage import chunks, index, survey, syncing
 from duecast.mover.storage.disk import DiskStore, open_store
 from duecast.mover.storage.files import delete_tree
-from duecast.mover.storage.interface import BLOCK_BYTES, Copy, Damaged, Overtaken
+from duecast.mover.storage.interface import Copy, Damaged, Overtaken
 from duecast.mover.storage.tree import FolderTree
-from tests.mover.storage.media import CHUNK_BYTES, fill, lacking
+from tests.mover.storage.media import CHUNK_BYTES, fill, lacking, read
 from tests.mover.trees import awkward_tree, describe, flip_bit
 
 
@@ -49,8 +51,8 @@ def test_publishing_copies_nothing_and_a_single_file_has_a_known_overhead(store:
     (root / "one.bin").write_bytes(bytes(1_000_000))
     published = store.publish(str(root / "one.bin"), None, CHUNK_BYTES)
     dataset = published.stored.dataset
-    assert (dataset.name, dataset.size_bytes) == ("one.bin", 1_000_000 + overhead_bytes("one.bin"))
-    assert sum(path.stat().st_size for path in root.parent.glob("source/**/*") if path.is_file()) < 1000
+    assert (dataset.name, dataset.size_bytes) == ("one.bin", dataset_bytes("one.bin", 1_000_000, CHUNK_BYTES))
+    assert sum(path.stat().st_size for path in root.parent.glob("source/**/*") if path.is_file()) < 1500
     assert (published.footprint.replica.size_bytes, dataset.packed_bytes) == (0, 0)
 
 
@@ -88,17 +90,19 @@ def test_a_link_swapped_in_later_leaks_nothing(store: DiskStore, root: Path, swa
     published = store.publish(str(root / "tree"), None, 10**9)
     delete_tree(root / "tree" / swapped)
     (root / "tree" / swapped).symlink_to(root.parent / "secret" / swapped)
+    given = list[bytes]()
     with pytest.raises(Damaged):
-        next(published.read(0))
+        given.extend(published.source(0).read())
+    assert b"s" * 100 not in b"".join(given)
 
 
 def test_a_file_that_changes_while_it_is_hashed_is_refused(
     store: DiskStore, root: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     class Meddled(FolderTree):
-        def read(self, offset: int, size_bytes: int) -> bytes:
+        def read(self, part: int, offset: int, size_bytes: int) -> bytes:
             (root / "file").write_bytes(b"after!")
-            return super().read(offset, size_bytes)
+            return super().read(part, offset, size_bytes)
 
     (root / "file").write_bytes(b"before")
     os.utime(root / "file", (1, 1))
@@ -119,16 +123,16 @@ def test_a_file_that_changes_while_it_is_hashed_is_refused(
 def test_a_tree_that_changes_once_it_has_been_hashed_is_refused(
     store: DiskStore, root: Path, monkeypatch: pytest.MonkeyPatch, meddle: Callable[[Path], None]
 ) -> None:
-    def hash_and_meddle(hasher: survey.Hasher, tree: FolderTree) -> bytes:
-        hashes = real(hasher, tree)
+    def hash_and_meddle(*terms: Any) -> object:
+        hashes = real(*terms)
         time.sleep(0.02)  # a file's times may not change within one tick of the kernel's clock
         meddle(root)
         return hashes
 
     (root / "in").mkdir(0o755)
     (root / "in" / "file").write_bytes(b"before")
-    real = survey.Hasher.hashes
-    monkeypatch.setattr(survey.Hasher, "hashes", hash_and_meddle)
+    real = survey.Hasher.manifest
+    monkeypatch.setattr(survey.Hasher, "manifest", hash_and_meddle)
     with pytest.raises(Conflict, match="changed"):
         store.publish(str(root), None, CHUNK_BYTES)
 
@@ -139,18 +143,18 @@ def test_a_followed_link_that_is_turned_outside_the_roots_leaks_nothing(store: D
     (link := root / "tree" / "link").parent.mkdir()
     link.symlink_to("../blob")
     published = store.publish(str(link.parent), None, 10**9, "follow")
-    assert next(published.read(0))
+    assert read(published, 0)
     link.unlink()
     link.symlink_to("../../secret")
     with pytest.raises(Damaged):
-        next(published.read(0))
+        read(published, 0)
 
 
-def test_the_end_of_a_large_damaged_chunk_is_never_given_out(store: DiskStore, root: Path) -> None:
+def test_no_byte_of_a_damaged_block_is_ever_given_out(store: DiskStore, root: Path) -> None:
     (root / "file").write_bytes(bytes(3 * BLOCK_BYTES))
-    blocks = store.publish(str(root), None, 3 * BLOCK_BYTES).read(0)
-    flip_bit(root / "file", 0)
-    assert len(next(blocks) + next(blocks)) == 2 * BLOCK_BYTES
+    blocks = store.publish(str(root), None, 10**9).source(0).read()
+    flip_bit(root / "file", 2 * BLOCK_BYTES - 1)
+    assert [next(blocks) for _ in range(3)][-1] == bytes(BLOCK_BYTES)  # after the header and the listing
     with pytest.raises(Damaged):
         next(blocks)
 
@@ -164,7 +168,7 @@ def test_an_original_that_comes_back_is_held_again(original: Copy, root: Path) -
 
 
 def test_a_bit_that_flips_before_the_landing_stops_it(copy: Copy, original: Copy, tmp_path: Path) -> None:
-    flip_bit(next(tmp_path.glob("target/datasets/*/segment-0")), 0)
+    flip_bit(next(tmp_path.glob("target/datasets/*/*/large-0")), 0)
     copy.land(1.0)
     assert copy.stored.held == span(1, copy.stored.dataset.chunks)
     assert not Path(copy.location).exists()
@@ -308,12 +312,13 @@ def test_a_restart_trusts_neither_a_damaged_manifest_nor_damaged_orders(original
         assert (copies, len(losses), target.load_orders()) == ([], 1, None)
 
 
-def test_a_store_of_another_format_is_refused_and_left_alone(original: Copy, tmp_path: Path) -> None:
+@pytest.mark.parametrize("other", ["format-1", "format-3"])
+def test_a_store_of_another_format_is_refused_and_left_alone(original: Copy, tmp_path: Path, other: str) -> None:
     with open_store(folder := tmp_path / "target", []) as target:
         fill(target.create(original.manifest), original).land(1.0)
-    (folder / "format-1").rename(folder / "format-2")
+    (folder / "format-2").rename(folder / other)
     before = describe(folder)
-    with pytest.raises(Invalid, match="has format-2, and this mover reads format-1"), open_store(folder, []):
+    with pytest.raises(Invalid, match=f"has {other}, and this mover reads format-2"), open_store(folder, []):
         pass
     assert describe(folder) == before
 
@@ -326,21 +331,23 @@ def test_pages_of_the_index_and_files_of_the_pack_change_nothing(
     with open_store(root.parent / "plain", [root]) as plain:
         expected = plain.publish(str(root), "n", CHUNK_BYTES).manifest
     monkeypatch.setattr(index, "PAGE_ENTRIES", page_entries)
-    monkeypatch.setattr(parts, "PACK_FILE_BYTES", pack_file_bytes)
+    monkeypatch.setattr(chunks, "PACK_FILE_BYTES", pack_file_bytes)
     source = store.publish(str(root), "n", CHUNK_BYTES)
     assert source.manifest == expected
     with open_store(root.parent / "target", []) as target:
         copy = fill(target.create(source.manifest), source)
-        assert max(path.stat().st_size for path in root.parent.glob("target/datasets/*/pack*")) == pack_file_bytes
+        assert max(path.stat().st_size for path in root.parent.glob("target/datasets/*/*/pack*")) == pack_file_bytes
         assert copy.land(1.0)
         assert describe(Path(copy.location)) == describe(root)
-        assert not list(root.parent.glob("target/datasets/*/pack*"))
+        assert not list(root.parent.glob("target/datasets/*/*/pack*"))
 
 
 def test_a_listing_that_changes_after_it_was_checked_is_not_followed(original: Copy, root: Path) -> None:
-    list(original.read(0))
+    list(original.source(1).read())
     index._files_on.cache_clear()
     listing = next(root.parent.glob("source/datasets/*/listing"))
+    before = listing.stat()
     listing.write_bytes(listing.read_bytes().replace(b"deep", b"../."))
+    os.utime(listing, ns=(before.st_atime_ns, before.st_mtime_ns))
     with pytest.raises(Damaged, match="listing has changed"):
-        list(original.read(0))
+        list(original.source(1).read())

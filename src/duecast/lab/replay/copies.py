@@ -104,7 +104,8 @@ class Copy:
 
     async def _publish(self) -> tuple[Dataset, str]:
         size_bytes = self._stage.miniature.size_bytes(self.request.size_tb)
-        await self._on_disk(lambda: write_dataset(self._original, size_bytes))
+        chunk_bytes = self._stage.miniature.settings().chunk_bytes
+        await self._on_disk(lambda: write_dataset(self._original, size_bytes, chunk_bytes))
         digest = await self._on_disk(lambda: digest_tree(self._original))
         return await self._stage.client.publish(self.request.source, self._original), digest
 

@@ -7,7 +7,7 @@ this mover slept through: nobody knows when the pieces in its socket came, so it
 
 import itertools
 
-from duecast.dataset.manifest import HASH_BYTES, MAX_MANIFEST_BYTES
+from duecast.dataset.manifest import MAX_MANIFEST_BYTES, ROW
 from duecast.model.chunks import Chunks, from_runs
 from duecast.model.errors import Invalid
 from duecast.model.orders import Fetch, Pull, rate_at
@@ -222,7 +222,7 @@ class Intake:
         stock, chunk = self._stocks[picked[0]], picked[1]
         if is_small(stock, chunk) and not inlet.picker.is_due and self._small_under_way() >= MAX_SMALL_AHEAD:
             return False
-        size_bytes = stock.dataset.chunks * HASH_BYTES if chunk == MANIFEST else stock.dataset.bytes_in(1 << chunk)
+        size_bytes = stock.dataset.chunks * ROW.size if chunk == MANIFEST else stock.dataset.bytes_in(1 << chunk)
         if size_bytes + sum(claim.size_bytes for claim in self._claims.values()) > self.room_bytes:
             self.short_of_room = not self._claims
             return False

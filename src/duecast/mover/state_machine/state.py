@@ -367,6 +367,10 @@ class MoverCore:
         self._ordered_s = self.leader_s(now_s)
         self.turns.reorder()
 
+    def is_to_land(self, dataset: str) -> bool:
+        """Whether a request names this site for the dataset, and this mover would land it."""
+        return self.is_steward and dataset in self._promised
+
     def _due_s(self, dataset: str) -> float | None:
         """The earliest promise that waits for this dataset's local work, and can still be kept."""
         if dataset not in self._promised:

@@ -11,23 +11,24 @@ import os
 import random
 import re
 import statistics
-from contextlib import suppress
+from contextlib import closing, suppress
 from functools import partial
 from pathlib import Path
 
 import msgspec
-from blake3 import blake3
 
 from duecast.dataset.listing import Entry, Kind
 from duecast.model.errors import Invalid
 from duecast.model.resources import Space
 from duecast.mover.scheduler import timed_s
 from duecast.mover.state_machine.speedometer import LANDING_SHARE, Work
+from duecast.mover.storage.chunks import ChunkSource, listing_of
 from duecast.mover.storage.disk import DiskStore, open_store
 from duecast.mover.storage.files import delete_tree, opened
 from duecast.mover.storage.interface import Copy, Damaged, Store
 from duecast.mover.storage.keeper import Keeper, on
 from duecast.mover.storage.survey import write_listing
+from duecast.mover.storage.tree import FolderTree
 
 log = logging.getLogger(__name__)
 
@@ -108,6 +109,7 @@ def machine_load() -> float:
 def probe(store: Store) -> Work:
     """Returns the seconds that each kind of work costs."""
     with store.scratch() as folder:
+        folder.mkdir()  # not its parents, which a fence may have taken away
         try:
             with open_store(folder, ()) as scratch:
                 tiny_s = min(_land_s(_arrive(scratch, 1, 10)) for _ in range(3))
@@ -137,14 +139,21 @@ def _create_files(store: Store) -> None:
 
 def _arrive(store: DiskStore, files: int, file_bytes: int) -> Copy:
     """A dataset of one chunk, ready to land."""
-    entries = [Entry(Kind.FOLDER, 0, 0o700, 0, 0, b"")]
-    entries += [Entry(Kind.PACKED, 1, 0o600, 0, file_bytes, b"%06d" % number) for number in range(files)]
-    with store.scratch() as listing:
-        draft = write_listing(entries, "probe", 1 << 30, listing)
-        stream = os.urandom(draft.pack_bytes) + listing.read_bytes()
-    copy = store.create(msgspec.structs.replace(draft, hashes=blake3(stream).digest()))
-    copy.write(0, 0, stream)
-    copy.place(1)
+    with store.scratch() as folder:
+        (top := folder / "probe").mkdir(parents=True)
+        for number in range(files):
+            (top / str(number)).write_bytes(os.urandom(file_bytes))
+        entries = [Entry(Kind.FOLDER, 0, 0o700, 0, 0, b"")]
+        entries += [Entry(Kind.PACKED, 1, 0o600, 0, file_bytes, b"%d" % number) for number in range(files)]
+        cutter = write_listing(entries, listing_of(folder))
+        tree = FolderTree(top, listing_of(folder), cutter.layout)
+        manifest = store.hasher.manifest(tree, cutter, "probe", 1 << 30, None)
+        copy = store.create(manifest)
+        with closing(copy.sink(0)) as sink:
+            for data in ChunkSource(folder, manifest.chunk(0), None, lambda: [tree]).read():
+                sink.write(data)
+            sink.commit()
+        delete_tree(folder)
     copy.confirm(1)
     return copy
 

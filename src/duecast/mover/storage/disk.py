@@ -8,9 +8,13 @@ scrap/                whatever is half made or half deleted; emptied at every st
 removals/             replicas that are still to be deleted from a bucket
 orders                the last orders
 costs                 how long each kind of local work takes here; delete it to have them probed again
-format-1              an empty file, whose name gives the version of all this
+scrubbed              where the scrub has got to
+progress/             what long publications and verifications have hashed so far
+movers/<mover>/       if several movers share the store: the lock, scrap, orders and costs of each
+format-2              an empty file, whose name gives the version of all this
 """
 
+import errno
 import fcntl
 import itertools
 import os
@@ -26,11 +30,14 @@ from typing import TYPE_CHECKING
 from blake3 import blake3
 
 from duecast.config import Cluster, is_bucket_url
-from duecast.dataset.manifest import HASH_BYTES, Manifest, decode_manifest
+from duecast.dataset.blocks import HASH_BYTES
+from duecast.dataset.manifest import Manifest, decode_manifest
 from duecast.model.api import Symlinks
 from duecast.model.errors import Conflict, Invalid
+from duecast.model.orders import Job
 from duecast.mover.scheduler import Lock
 from duecast.mover.state_machine.space import Vacancy
+from duecast.mover.storage.chunks import headers_of, listing_of
 from duecast.mover.storage.copy import DiskCopy
 from duecast.mover.storage.files import (
     GONE,
@@ -44,9 +51,11 @@ from duecast.mover.storage.files import (
     vacancy_of,
     write_all,
 )
-from duecast.mover.storage.held import HeldChunks, Premises
+from duecast.mover.storage.held import HeldChunks, Premises, empty_held
 from duecast.mover.storage.index import Names
 from duecast.mover.storage.interface import Copy
+from duecast.mover.storage.parts import make_staging
+from duecast.mover.storage.progress import Jobs
 from duecast.mover.storage.replicas import Displacer, prune, would_change
 from duecast.mover.storage.survey import Bounds, Hasher, survey
 from duecast.mover.storage.tree import FolderTree, Tree, names_of
@@ -55,20 +64,32 @@ if TYPE_CHECKING:
     from duecast.mover.storage.buckets.shelf import Buckets
 
 
-FORMAT = "format-1"
+FORMAT, OLD_FORMAT = "format-2", "format-1"
 MAX_NOTICES = 64
-_FOLDERS = "datasets", "replicas", "removed", "scrap"
+_FOLDERS = "datasets", "replicas", "removed"
 _REMOVED = "removed@"
 """A replica that is renamed to this, and its own name, in its dataset's folder has been removed, whatever follows."""
 
 
+_ADOPTING = (
+    ". Nothing in it has been changed. Give the site a new, empty store. To keep its replicas without a copy, add "
+    "{replicas} to the site's roots, and publish each where it lies: see docs/format.md"
+)
+
+
+def own_folder(store: Path, mover: str | None) -> Path:
+    return store / "movers" / mover if mover else store
+
+
 @contextmanager
-def locked(folder: Path) -> Iterator[Path]:
-    """Makes the store if need be. Only one mover at a time can have it open."""
+def locked(folder: Path, mover: str | None) -> Iterator[Path]:
+    """Makes the store if need be. Only one mover at a time can have it open, unless each gives its name."""
     try:
         # Recovery discards what it cannot read, so it must never see what a later version wrote.
         if others := {path.name for path in folder.glob("format-*")} - {FORMAT}:
-            raise Invalid("store", f"{folder} has {max(others)}, and this mover reads {FORMAT}")
+            advice = _ADOPTING.format(replicas=folder / "replicas") if others == {OLD_FORMAT} else ""
+            raise Invalid("store", f"{folder} has {max(others)}, and this mover reads {FORMAT}{advice}")
+        (own_folder(folder, mover) / "scrap").mkdir(parents=True, exist_ok=True)
         for name in _FOLDERS:
             (folder / name).mkdir(parents=True, exist_ok=True)
         (folder / FORMAT).touch()
@@ -76,7 +97,7 @@ def locked(folder: Path) -> Iterator[Path]:
         sync_path(folder.parent)
     except OSError as error:
         raise Invalid("store", f"cannot use {folder}: {error.strerror}") from None
-    with opened(folder / "lock", os.O_RDWR | os.O_CREAT) as lock:
+    with opened(own_folder(folder, mover) / "lock", os.O_RDWR | os.O_CREAT) as lock:
         try:
             fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
         except BlockingIOError:
@@ -85,10 +106,12 @@ def locked(folder: Path) -> Iterator[Path]:
 
 
 @contextmanager
-def open_store(folder: Path, roots: Sequence[Path], buckets: "Buckets | None" = None) -> Iterator["DiskStore"]:
-    with locked(folder) as real:
+def open_store(
+    folder: Path, roots: Sequence[Path], buckets: "Buckets | None" = None, mover: str | None = None
+) -> Iterator["DiskStore"]:
+    with locked(folder, mover) as real:
         try:
-            yield DiskStore(real, roots, buckets)
+            yield DiskStore(real, roots, buckets, mover)
         finally:
             if buckets:
                 buckets.close()
@@ -108,22 +131,33 @@ def roots_of(cluster: Cluster, site: str) -> list[Path]:
 
 def open_site(cluster: Cluster, mover: str) -> AbstractContextManager["DiskStore"]:
     site = cluster.site_of(mover)
-    return open_store(cluster.store_of(mover), roots_of(cluster, site), buckets_of(cluster, site))
+    sharer = mover if cluster.shares_store(site) else None
+    return open_store(cluster.store_of(mover), roots_of(cluster, site), buckets_of(cluster, site), sharer)
+
+
+def _is_removed(folder: Path) -> bool:
+    return any(path.name.startswith(_REMOVED) for path in folder.iterdir())
 
 
 class DiskStore:
-    def __init__(self, folder: Path, roots: Sequence[Path], buckets: "Buckets | None") -> None:
-        self._folder, self._roots, self._buckets = folder, roots, buckets
-        self._real = folder.resolve()
+    def __init__(
+        self, folder: Path, roots: Sequence[Path], buckets: "Buckets | None", mover: str | None = None
+    ) -> None:
+        """Give the `mover`'s name if it shares the store with others."""
+        self._folder, self._roots, self._buckets = folder.resolve(), roots, buckets
+        self._own, self.is_shared = own_folder(self._folder, mover), mover is not None
+        self._jobs = Jobs(self._folder / "progress")
         self._notices: deque[str] = deque(maxlen=MAX_NOTICES)
         self._premises = Premises(
-            folder,
+            self._folder,
             self.scratch,
             buckets,
-            vacancy_of(self._real).block_bytes,
+            vacancy_of(self._folder).block_bytes,
             roots,
             self._claim_name,
             self._notices.append,
+            self._jobs,
+            mover,
         )
         self._copies: dict[str, DiskCopy] = {}
         self._unread: set[str] = set()
@@ -136,10 +170,14 @@ class DiskStore:
         self._scrap: list[Path] = []
         self._lock = Lock()
         self._closed = threading.Event()
-        self.hasher = Hasher(self._closed)
+        self.hasher = Hasher(self._closed, self._jobs)
+
+    @property
+    def jobs(self) -> list[Job]:
+        return self._jobs.running
 
     def recover(self) -> tuple[list[Copy], list[str]]:
-        self._scrap = patiently(lambda: list((self._folder / "scrap").iterdir()))
+        self._scrap = patiently(lambda: list((self._own / "scrap").iterdir()))
         self._unread = patiently(lambda: {folder.name for folder in (self._folder / "datasets").iterdir()})
         return self.recover_more()
 
@@ -158,18 +196,35 @@ class DiskStore:
         return [folder.name for folder in (self._folder / "datasets").iterdir()]
 
     def reload(self, dataset: str) -> DiskCopy | None:
-        return self._copies.get(dataset)
+        with self._lock:
+            folder, copy = self._folder / "datasets" / dataset, self._copies.get(dataset)
+            try:
+                if dataset not in self._half_removed and not _is_removed(folder):
+                    copy = copy or self._copy(decode_manifest((folder / "manifest").read_bytes(), dataset))
+                    copy.reload()
+                    self._enter(copy)
+                    return copy
+            except (Invalid, OSError) as error:
+                if isinstance(error, OSError) and error.errno not in GONE:
+                    raise
+            if copy := self._copies.pop(dataset, None):
+                copy.retire()
+                self._leave(copy)
+            return None
 
     def _load_copy(self, dataset: str, manifest: Manifest | None = None) -> DiskCopy | None:
         """Returns None if the folder is of no use, and has been discarded. Only proof of that will do."""
         folder, copy = self._folder / "datasets" / dataset, None
         try:
-            if not any(path.name.startswith(_REMOVED) for path in folder.iterdir()):
+            if not _is_removed(folder):
                 copy = self._copy(manifest or decode_manifest((folder / "manifest").read_bytes(), dataset))
                 copy.load()
         except (Invalid, OSError) as error:
             if isinstance(error, OSError) and error.errno not in GONE:
                 raise
+            if not look_up(folder):  # another mover has just removed it
+                self._unread.discard(dataset)
+                return None
             self._notices.append(f"lost what it knew of dataset {dataset[:12]}: {error}")
             copy = None
         if copy:
@@ -182,8 +237,14 @@ class DiskStore:
     def _enter(self, copy: DiskCopy) -> None:
         self._copies[copy.dataset.id] = copy
         self._namesakes[copy.dataset.folder].setdefault(copy, None)
-        if any(Path(tree.location).is_relative_to(self._real / "replicas") for tree in copy.home.originals):
+        if any(Path(tree.location).is_relative_to(self._folder / "replicas") for tree in copy.home.originals):
             self._lodgers.add(copy)
+
+    def _leave(self, copy: DiskCopy) -> None:
+        self._lodgers.discard(copy)
+        self._namesakes[copy.dataset.folder].pop(copy, None)
+        if not self._namesakes[copy.dataset.folder]:
+            del self._namesakes[copy.dataset.folder]
 
     def create(self, manifest: Manifest) -> DiskCopy:
         copy = self._copy(manifest)
@@ -191,6 +252,8 @@ class DiskStore:
         with self._lock:
             if dataset in self._half_removed:
                 self._finish_removal(dataset)
+            if self.is_shared and (known := self.reload(dataset)):
+                return known
             if dataset not in self._copies and look_up(copy.folder):  # it could not be read, or could not be synced
                 self._unread.add(dataset)
                 with suppress(NotADirectoryError):
@@ -199,27 +262,34 @@ class DiskStore:
                 self._load_copy(dataset, manifest)
             if dataset not in self._copies:
                 self._make_folder(copy)
+                copy.reload()
                 self._enter(copy)
             return self._copies[dataset]
 
     def _make_folder(self, copy: DiskCopy) -> None:
+        """If two movers do so at once, the first one's counts."""
         with self.scratch() as draft:
             draft.mkdir()
-            for name, data in (
-                ("manifest", copy.manifest.encode()),
-                ("held", bytes(2 * -(-copy.dataset.chunks // 8) + 1)),
-            ):
+            make_staging(draft)
+            for path in listing_of(draft), headers_of(draft):
+                path.touch(0o600, exist_ok=False)
+            for name, data in ("manifest", copy.manifest.encode()), ("held", empty_held(copy.manifest)):
                 with opened(draft / name, os.O_WRONLY | os.O_CREAT) as file:
                     write_all(file, data, 0)
                     os.fsync(file)
             sync_path(draft)
-            draft.rename(copy.folder)
+            try:
+                draft.rename(copy.folder)
+            except OSError as error:
+                if error.errno not in (errno.ENOTEMPTY, errno.EEXIST):
+                    raise
         sync_path(copy.folder.parent)
 
     def publish(self, path: str, name: str | None, chunk_bytes: int, symlinks: Symlinks = "keep") -> Copy:
-        with self.scratch() as listing:
-            tree, fingerprint = self._survey(path, name, chunk_bytes, listing, symlinks)
-            copy = self.create(tree.manifest)
+        with self.scratch() as draft:
+            draft.mkdir()
+            tree, manifest, fingerprint = self._survey(path, name, chunk_bytes, listing_of(draft), symlinks)
+            copy = self.create(manifest)
             copy.adopt(tree, fingerprint)
         with self._lock:
             if self._copies.get(copy.dataset.id) is copy:
@@ -237,6 +307,7 @@ class DiskStore:
         """The replica goes first: a crash in between must not leave one that nobody knows of."""
         own = self._half_removed[dataset]
         own.retire()
+        self._check_not_fenced()
         if self._buckets:
             self._buckets.release(own.folder)
         if own.has_replica and not own.in_bucket and look_up(own.folder):  # or an earlier attempt got past this
@@ -245,16 +316,23 @@ class DiskStore:
             if any(other is not own and other.home.has_written_to(name) for other in namesakes):
                 pass  # an earlier version let two datasets share a folder
             elif spared := self._originals_in(name, own):  # they must stay where they are throughout
-                prune(replica, own.folder / "listing", own.manifest, self._displacer(name), spared)
+                prune(replica, own.folder / "listing", own.manifest.layout, self._displacer(name), spared)
             elif look_up(replica) and not look_up(own.folder / (_REMOVED + name)):
-                move_folder(replica, own.folder / (_REMOVED + name))
+                move_folder(replica, self._through_fence(own.folder / (_REMOVED + name)))
                 sync_path(replica.parent)
         if look_up(own.folder):
             self._discard(own.folder)
         sync_path(own.folder.parent)
-        del self._half_removed[dataset], self._namesakes[own.dataset.folder][own]
-        if not self._namesakes[own.dataset.folder]:
-            del self._namesakes[own.dataset.folder]
+        del self._half_removed[dataset]
+        self._leave(own)
+
+    def _through_fence(self, path: Path) -> Path:
+        """The same place by way of the mover's scrap folder, so that a rename fails once that has been taken away."""
+        return self._own / "scrap/../../.." / path.relative_to(self._folder) if self.is_shared else path
+
+    def _check_not_fenced(self) -> None:
+        if self.is_shared:
+            self._through_fence(self._folder).stat()
 
     def _claim_name(self, copy: HeldChunks) -> str:
         """NAME@ID with 12 digits of the id, unless that is taken. Then with all of them, and at worst a number too."""
@@ -265,7 +343,7 @@ class DiskStore:
             with self._lock:
                 copy.check_in_use()
                 originals = self._originals_in(name, None)
-            if would_change(copy.folder / "listing", copy.manifest, originals):
+            if would_change(copy.folder / "listing", copy.manifest.layout, originals):
                 continue
             with self._lock:
                 namesakes = self._namesakes[dataset.folder]
@@ -281,7 +359,7 @@ class DiskStore:
 
     def _originals_in(self, name: str, except_of: DiskCopy | None) -> list[Names]:
         """What has been published inside a replica, as paths below its top."""
-        top = names_of(self._real / "replicas" / name)
+        top = names_of(self._folder / "replicas" / name)
         trees = (tree for copy in self._lodgers - {except_of} for tree in copy.home.originals)
         paths = (tree.path() for tree in trees if isinstance(tree, FolderTree))
         return [path[len(top) :] for path in paths if path[: len(top)] == top]
@@ -310,6 +388,7 @@ class DiskStore:
 
     def _sweeping_jobs(self) -> Iterator[Callable[[], None]]:
         yield self._restore_folders
+        yield self._jobs.sweep
         yield from [partial(self._retry_removal, dataset) for dataset in list(self._half_removed)]
         yield from [partial(self._delete_scrap, path) for path in list(self._scrap)]
         yield from [partial(self._delete_removed, folder) for folder in (self._folder / "removed").iterdir()]
@@ -319,6 +398,9 @@ class DiskStore:
         """Makes again what has been deleted under a running mover. The chunks that it lost are noticed as damage."""
         for name in _FOLDERS:
             (self._folder / name).mkdir(exist_ok=True)
+        if self.is_shared:  # what is gone may have been removed, or fenced off, by another mover
+            return
+        (self._own / "scrap").mkdir(exist_ok=True)
         for dataset in self._copies.keys() - os.listdir(self._folder / "datasets"):  # noqa: PTH208 (it is far quicker)
             with self._lock:
                 if (copy := self._copies.get(dataset)) and not look_up(copy.folder):
@@ -342,7 +424,7 @@ class DiskStore:
             displacer, home = self._displacer(name), self._folder / "replicas" / name
             with suppress(Invalid, FileNotFoundError):  # with no manifest, nothing is known to be the store's
                 manifest = decode_manifest((folder / "manifest").read_bytes(), folder.name.partition(".")[0])
-                prune(replica, folder / "listing", manifest, displacer)
+                prune(replica, folder / "listing", manifest.layout, displacer)
             if look_up(replica) and look_up(home):
                 displacer.take(replica)
             elif look_up(replica):
@@ -357,13 +439,19 @@ class DiskStore:
         return self._buckets.try_again() if self._buckets else []
 
     def vacancy(self) -> Vacancy:
-        return vacancy_of(self._real)
+        return vacancy_of(self._folder)
 
     def load_orders(self) -> bytes | None:
         return self._load("orders")
 
     def save_orders(self, data: bytes) -> None:
         self._save("orders", data)
+
+    def load_scrubbed(self) -> bytes | None:
+        return self._load("scrubbed", self._folder)
+
+    def save_scrubbed(self, data: bytes) -> None:
+        self._save("scrubbed", data, self._folder)
 
     def load_costs(self) -> bytes | None:
         return self._load("costs")
@@ -374,38 +462,38 @@ class DiskStore:
     @contextmanager
     def scratch(self) -> Iterator[Path]:
         """An unused path. Whatever is left there goes with the next sweep."""
-        path = self._folder / "scrap" / uuid.uuid4().hex
+        path = self._own / "scrap" / uuid.uuid4().hex
         try:
             yield path
         finally:
             self._scrap.append(path)
 
-    def _load(self, name: str) -> bytes | None:
-        path = self._folder / name
+    def _load(self, name: str, folder: Path | None = None) -> bytes | None:
+        path = (folder or self._own) / name
         saved = path.read_bytes() if path.exists() else b""
         # With a flipped bit in the term of its orders, a mover could ignore every leader for ever.
         return saved[HASH_BYTES:] if saved[:HASH_BYTES] == blake3(saved[HASH_BYTES:]).digest() else None
 
-    def _save(self, name: str, data: bytes) -> None:
-        replace_file(self._folder / name, blake3(data).digest() + data)
+    def _save(self, name: str, data: bytes, folder: Path | None = None) -> None:
+        replace_file((folder or self._own) / name, blake3(data).digest() + data)
 
     def _survey(
         self, path: str, name: str | None, chunk_bytes: int, listing: Path, symlinks: Symlinks
-    ) -> tuple[Tree, bytes | None]:
+    ) -> tuple[Tree, Manifest, bytes | None]:
         """Also returns the tree's fingerprint, if it has one."""
         if not is_bucket_url(path):
-            return survey(path, name, chunk_bytes, listing, self.hasher, Bounds(self._roots, self._real), symlinks)
+            return survey(path, name, chunk_bytes, listing, self.hasher, Bounds(self._roots, self._folder), symlinks)
         if self._buckets is None:
             raise Invalid("path", f"{path!r} is outside this site's roots (it has none in a bucket)")
         for copy in list(self._copies.values()):
             one, other = sorted((f"{path.rstrip('/')}/", f"{copy.location}/"), key=len)
             if copy.has_replica and other.startswith(one):  # a repair or a removal would not spare it
                 raise Invalid("path", f"{path!r} overlaps the replica of {copy.dataset.folder}; submit that instead")
-        return self._buckets.survey(path, name, chunk_bytes, listing, self.hasher), None
+        return *self._buckets.survey(path, name, chunk_bytes, listing, self.hasher), None
 
     def _discard(self, folder: Path) -> None:
         """Takes a dataset's folder away. The next sweep deletes it."""
-        move_folder(folder, self._folder / "removed" / f"{folder.name[:64]}.{uuid.uuid4().hex}")
+        move_folder(folder, self._through_fence(self._folder / "removed" / f"{folder.name[:64]}.{uuid.uuid4().hex}"))
         sync_path(folder.parent)
 
     def _copy(self, manifest: Manifest) -> DiskCopy:

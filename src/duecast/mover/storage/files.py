@@ -21,7 +21,7 @@ FOLDER = os.O_RDONLY | os.O_DIRECTORY | os.O_NOFOLLOW
 FILE = os.O_RDONLY | os.O_NOFOLLOW | os.O_NONBLOCK  # opening a pipe that has taken a file's place must not hang
 _PASS_THROUGH = FOLDER | getattr(os, "O_PATH", 0)
 
-GONE = frozenset({errno.ENOENT, errno.ENOTDIR, errno.EISDIR, errno.ELOOP, errno.ENXIO})
+GONE = frozenset({errno.ENOENT, errno.ENOTDIR, errno.EISDIR, errno.ELOOP, errno.ENXIO, errno.ESPIPE, errno.ESTALE})
 """Errors that say that a file is not there, or is no longer a file."""
 UNREADABLE = frozenset({errno.EACCES, errno.EIO})
 """Errors that keep data from being served, but may pass. They are never a reason to delete it."""
@@ -79,8 +79,11 @@ def evict(file: int) -> None:
 
 def read_exactly(path: Path | bytes, offset: int, size_bytes: int, folder: int | None = None) -> bytes:
     give_way(size_bytes)
-    with opened(path, FILE, folder) as file:
-        data = os.pread(file, size_bytes, offset) if stat.S_ISREG(os.fstat(file).st_mode) else b""
+    file = os.open(path, FILE, dir_fd=folder)
+    try:
+        data = os.pread(file, size_bytes, offset)
+    finally:
+        os.close(file)
     if len(data) != size_bytes:
         raise Damaged(f"{os.fsdecode(path)!r} is too short, or is no longer a file")
     return data

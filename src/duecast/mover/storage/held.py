@@ -1,41 +1,43 @@
-"""Which chunks of a dataset are held. Its folder has the manifest, the parts, and two small files of bookkeeping:
+"""Which chunks of a dataset are held. Its folder has the manifest, the listing, the chunks' headers, and:
 
-    origin   where its trees are; see `home`
-    held     two sets of chunks, those that are good in the parts and those that are good in a tree, and then one byte
-             that is 1 if the tree is *flawed*: it is not as it was published, though no chunk need be lost
+    staging-<random>/   the chunks that have been fetched and not yet landed; see `parts`
+    origin              where its trees are; see `home`
+    held                the set of chunks that are good in a tree; a byte that is 1 if the tree is *flawed* (it is not
+                        as it was published, though no chunk need be lost); and the tree's fingerprint at that time
 
-A chunk enters `held` only after its bytes are durable, so after any crash `held` claims nothing that is not there.
-Only a landing writes to a tree. The chunks that are fetched again for a damaged one lie in the parts until then.
+A chunk is held only after its bytes are durable, so after any crash nothing is claimed that is not there. Only a
+landing writes to a tree. The chunks that are fetched again for a damaged one lie in the staging folder until then.
 """
 
 import os
-from collections.abc import Callable, Iterator, Sequence
-from contextlib import AbstractContextManager, contextmanager
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from contextlib import AbstractContextManager, closing
 from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, NamedTuple
 
-from blake3 import blake3
-
+from duecast.dataset.blocks import BLOCK_BYTES, ENTRY_BYTES, HASH_BYTES
 from duecast.dataset.manifest import Manifest
-from duecast.model.chunks import Chunks
+from duecast.model.chunks import Chunks, members
+from duecast.model.orders import Job
 from duecast.model.resources import Space
-from duecast.mover.scheduler import Lock
+from duecast.mover.scheduler import Lock, spread
 from duecast.mover.state_machine.space import NOTHING, Footprint
 from duecast.mover.state_machine.stock import Stored
-from duecast.mover.storage.checking import checked_blocks, damaged_among
-from duecast.mover.storage.files import opened, sync_path, write_all
+from duecast.mover.storage.chunks import ChunkSink, ChunkSource, Place, check_blocks
+from duecast.mover.storage.files import delete_tree, look_up, move_folder, opened, sync_path, write_all
 from duecast.mover.storage.home import Home
-from duecast.mover.storage.interface import BLOCK_BYTES, Damaged, Overtaken
-from duecast.mover.storage.parts import Parts
-from duecast.mover.storage.tree import Tree
+from duecast.mover.storage.interface import Overtaken, Unreadable
+from duecast.mover.storage.parts import Parts, make_staging
+from duecast.mover.storage.progress import Jobs
+from duecast.mover.storage.tree import TASK_BLOCKS, Tree, where_to_hash
 
 if TYPE_CHECKING:
     from duecast.mover.storage.buckets.shelf import Buckets
 
 
-BOOKKEEPING_INODES = 3
-"""A dataset's folder, its manifest and `held`."""
+BOOKKEEPING_INODES = 5
+"""A dataset's folder, its manifest, listing, headers and `held`."""
 
 
 class Premises(NamedTuple):
@@ -50,6 +52,9 @@ class Premises(NamedTuple):
     """Returns a name for the copy's replica, under which a landing overwrites nothing of another dataset."""
     tell: Callable[[str], None]
     """Passes a sentence on to the operator."""
+    jobs: Jobs
+    mover: str | None
+    """This mover's name, if it shares the store with others."""
 
 
 class Held(NamedTuple):
@@ -57,35 +62,8 @@ class Held(NamedTuple):
     in_tree: Chunks = 0
 
 
-class _Source:
-    def __init__(self, copy: "HeldChunks", chunk: int) -> None:
-        self._copy, self._chunk, self.size_bytes = copy, chunk, copy.dataset.bytes_in(1 << chunk)
-
-    def read(self, offset: int = 0) -> Iterator[bytes]:
-        for block in self._copy.read(self._chunk):
-            if offset < len(block):
-                yield block[offset:]
-            offset = max(0, offset - len(block))
-
-
-class _Sink:
-    def __init__(self, copy: "HeldChunks", chunk: int) -> None:
-        self._copy, self._chunk, self._data = copy, chunk, bytearray()
-
-    def write(self, data: bytes | memoryview) -> None:
-        self._data += data
-
-    def commit(self) -> None:
-        if blake3(self._data).digest() != self._copy.manifest.hash_of(self._chunk):
-            raise Damaged("it does not match its hash")
-        self._copy.write(self._chunk, 0, memoryview(self._data))
-        self._copy.place(1 << self._chunk)
-
-    def suspend(self) -> int:
-        return 0
-
-    def close(self) -> None:
-        pass
+def empty_held(manifest: Manifest) -> bytes:
+    return bytes(-(-manifest.chunks // 8) + 1 + HASH_BYTES)
 
 
 class HeldChunks:
@@ -94,28 +72,40 @@ class HeldChunks:
     def __init__(self, store: Premises, manifest: Manifest) -> None:
         self.manifest, self.dataset, self._store = manifest, manifest.dataset(), store
         self.folder = store.folder / "datasets" / self.dataset.id
-        self._scratch, replicas = store.scratch, store.folder.resolve() / "replicas"
+        self._scratch, replicas = store.scratch, store.folder / "replicas"
         self._retired = False
-        self._parts = Parts(self.folder, manifest)
-        self._home = Home(self.folder, replicas, self._parts.listing, manifest, store.roots, store.buckets)
+        self._parts = Parts(self.folder, manifest, store.mover or "mover", is_shared=bool(store.mover))
+        self._home = Home(self.folder, replicas, self.dataset.folder, manifest.layout, store.roots, store.buckets)
         self._held = Held()  # replaced whole, so it is read unlocked
         self._flawed = False
         self._unreadable: Chunks = 0
-        self._fingerprint: bytes | None = None  # of the tree, when all of it was last known to be good
+        self._fingerprint: bytes | None = None  # of the tree, when it was last hashed in full or built
         self._set_bytes = -(-self.dataset.chunks // 8)
         self._lock = Lock()
         self._block_bytes = store.block_bytes
-        self._bookkeeping_bytes = sum(map(self._in_blocks, (1, len(manifest.encode()), 2 * self._set_bytes)))
-        self._half_built = NOTHING
-        self._replica_space: Space | None = None  # not known after a start, until the replica has been verified
+        self._bookkeeping_bytes = sum(map(self._in_blocks, (1, len(manifest.encode()), self._set_bytes)))
+        self._replica_space: Space | None = None  # not known after a start, until the replica has been looked at
 
     def load(self) -> None:
-        self._home.load()
-        in_parts, in_tree = self._read_held()
-        self._held = Held(in_parts, in_tree if self._home.tree else 0)
-        self._sync_held()
+        """At a start."""
+        self.reload()
+        self._parts.suspect(self._held.in_parts)
+        self._parts.sync_marks()
+        sync_path(self.folder / "held")  # the last run may have been killed between writing it and syncing it
         if self.stored.landed:
             self._drop_parts()
+
+    def reload(self) -> None:
+        """Takes in what other movers have noted. A landing fills `held` before it drops the marks, so they go first."""
+        with self._lock:
+            self.check_in_use()
+            in_parts = self._parts.load()
+            saved, size_bytes = (self.folder / "held").read_bytes(), self._set_bytes
+            self._home.load()
+            in_tree = int.from_bytes(saved[:size_bytes], "little") & self.dataset.whole
+            self._flawed, fingerprint = any(saved[size_bytes : size_bytes + 1]), saved[size_bytes + 1 :]
+            self._fingerprint = fingerprint if any(fingerprint) else None
+            self._held = Held(in_parts, in_tree if self._home.tree else 0)
 
     @property
     def stored(self) -> Stored:
@@ -127,10 +117,6 @@ class HeldChunks:
     @property
     def unreadable(self) -> Chunks:
         return self._unreadable and self._unreadable & ~self.stored.held
-
-    def note_unreadable(self, chunk: int) -> None:
-        with self._lock:
-            self._unreadable |= 1 << chunk
 
     @property
     def home(self) -> Home:
@@ -146,13 +132,18 @@ class HeldChunks:
         return tree is not None and tree.in_bucket
 
     @property
+    def half_built(self) -> Space:
+        return NOTHING
+
+    @property
     def footprint(self) -> Footprint:
         """Chunks that are half written are left out, and so are the inodes and last blocks of the parts."""
-        (in_parts, _), (built_bytes, built_inodes), dataset = self._held, self._half_built, self.dataset
-        has_tree = self._home.tree is not None  # and then an `origin`, and all of the listing
-        parts_bytes = max(dataset.bytes_in(in_parts), self.manifest.listing_bytes if has_tree else 0)
+        (in_parts, _), (built_bytes, built_inodes), dataset = self._held, self.half_built, self.dataset
+        has_tree = self._home.tree is not None  # and then an `origin`, and all of the listing and the headers
+        kept_bytes = self.manifest.layout.listing_bytes + self.manifest.headers_bytes if has_tree else 0
+        parts_bytes = max(dataset.bytes_in(in_parts), kept_bytes)
         size_bytes = self._bookkeeping_bytes + self._in_blocks(parts_bytes) + built_bytes
-        allocated = Space(size_bytes, BOOKKEEPING_INODES + 2 * has_tree + built_inodes)
+        allocated = Space(size_bytes, BOOKKEEPING_INODES + has_tree + built_inodes)
         if not self.has_replica or self.in_bucket:
             return Footprint(allocated)
         at_most = Space(dataset.size_bytes + dataset.files * self._block_bytes, dataset.files)
@@ -163,62 +154,48 @@ class HeldChunks:
         tree = self._home.tree
         return tree.location if tree else self._home.url or str(self._home.directory)
 
-    def read(self, chunk: int, block_bytes: int = BLOCK_BYTES) -> Iterator[bytes]:
-        tree = self._home.tree
-        block_bytes = max(block_bytes, tree.block_bytes if tree else BLOCK_BYTES)
-        spare = None if self._held.in_parts >> chunk & 1 else self._spare_for(chunk)
-        yield from checked_blocks(chunk, self, spare.read if spare else partial(self._read_block, chunk), block_bytes)
+    def source(self, chunk: int) -> ChunkSource:
+        staging = self._parts.staging if self._held.in_parts >> chunk & 1 else None
+        return ChunkSource(self.folder, self.manifest.chunk(chunk), staging, self._home.opener)
 
-    def source(self, chunk: int) -> _Source:
-        return _Source(self, chunk)
-
-    def sink(self, chunk: int, offset: int = 0) -> _Sink:
-        assert not offset
-        return _Sink(self, chunk)
+    def sink(self, chunk: int, *, resumes: bool = False) -> ChunkSink:
+        self.check_in_use()
+        if not (staging := self._parts.staging) or not look_up(staging.folder):
+            self._find_staging()
+        if self.stored.held >> chunk & 1:
+            raise Overtaken("the chunk is held already")
+        return self._parts.sink(chunk, resumes=resumes)
 
     def sink_failed(self) -> None:
-        pass
+        self._parts.void()
 
-    def write(self, chunk: int, offset: int, data: bytes | memoryview) -> None:
-        with self._lock:
-            self.check_in_use()
-            if self.stored.held >> chunk & 1:
-                raise Overtaken("the chunk is held already")
-            self._unreadable &= ~(1 << chunk)
-            self._parts.write(chunk, offset, data)
-
-    def place(self, chunks: Chunks) -> None:
-        with self._lock:
-            self._parts.sync()
-            if chunks & ~self._parts.unsynced.take(chunks) & ~self.stored.held:
-                raise Overtaken("a chunk was lost when a write or a sync failed")
+    def may_hold(self, chunk: int) -> bool:
+        return self._parts.suspects.may_hold(1 << chunk)
 
     def confirm(self, chunks: Chunks) -> None:
-        if chunks:
-            with self._lock:
-                self._save(self._held.in_parts | chunks & ~self.stored.held, self._held.in_tree)
-
-    def discard(self, chunks: Chunks) -> None:
-        if not chunks:
-            return
         with self._lock:
             self.check_in_use()
-            self._held = Held(
-                self._held.in_parts & ~chunks, self._held.in_tree & ~chunks
-            )  # even if the disk refuses to note it
-            self._save(*self._held)
+            if chunks := chunks & ~self.stored.held:
+                self._parts.settle(chunks)
+                self._mark(chunks)
+
+    def discard(self, chunks: Chunks) -> None:
+        """They may only have been unreadable for a moment, so the next `verify` tries them once more."""
+        with self._lock:
+            self._unreadable |= chunks
+            self._discard(chunks)
 
     def save_again(self) -> None:
         """Writes its bookkeeping into a new folder, since the old one was deleted."""
         with self._lock:
             self._home.save_again()
-            self._save(*self._held)
+            self._held = Held(self._parts.load(), self._held.in_tree)
+            self._save(self._held.in_tree)
 
     def retire(self) -> None:
         """Its folder may soon be another copy's, so work that is still under way must not note anything there."""
         with self._lock:
             self._retired = True
-            self._parts.close()
 
     def check_in_use(self) -> None:
         if self._retired:
@@ -227,67 +204,117 @@ class HeldChunks:
     def _in_blocks(self, size_bytes: int) -> int:
         return size_bytes + -size_bytes % self._block_bytes
 
-    @contextmanager
-    def _tally_tree(self) -> Iterator[Callable[[int], None]]:
-        """While a tree is built. Gives what is to be called with the size of each new entry."""
-
-        def tally(size_bytes: int) -> None:
-            self._half_built = Space(self._half_built.size_bytes + size_bytes, self._half_built.inodes + 1)
-
-        try:
-            yield tally
-        finally:
-            self._half_built = NOTHING
-
-    def _count_tree_as_replica(self) -> None:
-        size_bytes = self._half_built.size_bytes + sum(map(self._in_blocks, self.manifest.segments))
-        self._replica_space, self._half_built = Space(size_bytes, self.dataset.files), NOTHING
-
-    def _spare_for(self, chunk: int) -> Tree | None:
-        """The spare to read a chunk from, if the tree has lost it. Where there are spares, this hashes the chunk."""
-        trees = [tree for at, tree in enumerate(self._home.trees) if not at or tree.in_bucket or tree.exists()]
-        for tree in trees if len(trees) > 1 else ():
-            if not damaged_among(1 << chunk, self, tree.read, block_bytes=tree.block_bytes):
-                return None if tree is trees[0] else tree
-            self._fingerprint = b""  # which no tree has, so that the next request hashes it
-        return None
-
-    def _read_block(self, chunk: int, offset: int, size_bytes: int) -> bytes:
-        if self._held.in_parts >> chunk & 1:
+    def _find_staging(self) -> None:
+        """Makes one if there is none, as for a repair. Another mover may have landed the dataset, though."""
+        with self._lock:
             try:
-                return self._parts.read(offset, size_bytes)
-            except FileNotFoundError:  # a landing may have deleted the parts just now
-                if not self._held.in_tree >> chunk & 1:
-                    raise
-        if (tree := self._home.tree) is None:
-            raise Damaged("it is not held")
-        return tree.read(offset, size_bytes)
+                self._refresh()
+                if self._parts.staging is None and not self.stored.landed:
+                    make_staging(self.folder)
+                    sync_path(self.folder)
+                    self._refresh()
+            except FileNotFoundError:
+                raise Overtaken("the dataset's folder is gone") from None
+
+    def _refresh(self) -> None:
+        if self._store.mover:
+            self.reload()
+        else:  # it knows better than a disk that has refused to note a loss
+            self.check_in_use()
+            self._held = Held(self._held.in_parts & self._parts.load(), self._held.in_tree)
+
+    def _mark(self, chunks: Chunks) -> None:
+        self._parts.mark(chunks)
+        self._unreadable &= ~chunks
+        self._held = Held(self._held.in_parts | chunks, self._held.in_tree)
+
+    def _discard(self, chunks: Chunks) -> None:
+        if not chunks:
+            return
+        with self._lock:
+            self.check_in_use()
+            if self._store.mover:
+                self.reload()
+            in_parts, in_tree = self._held
+            self._held = Held(in_parts & ~chunks, in_tree & ~chunks)  # even if the disk refuses to note it
+            if in_parts & chunks:
+                self._parts.unmark(chunks)
+            if in_tree & chunks:
+                self._save(self._held.in_tree)
+
+    def _damaged_among(
+        self,
+        chunks: Iterable[int],
+        place: Place | None,
+        enough: Callable[[], bool] = lambda: False,
+        *,
+        part: int | None = None,
+        identity: bytes | None = None,
+    ) -> Chunks:
+        """Hashes them on all cores, or just their blocks of one `part`. It resumes a run with the same `identity`."""
+        numbers = list(chunks)
+        wanted = sum(1 << number for number in numbers)
+        if place is None or not wanted:
+            return wanted
+        job = Job("verifying", self.dataset.folder, self.dataset.bytes_in(wanted))
+        damaged = done = 0
+        with self._store.jobs.begin(job, identity and self.dataset.id.encode() + identity) as progress:
+            while done < len(numbers) and progress.replay(0) is not None:
+                progress.advance(self.manifest.chunk(numbers[done]).size_bytes)
+                done += 1
+            tasks = self._checks(numbers[done:], place, part, enough)
+            where = where_to_hash(self.manifest.layout, job.size_bytes, place)
+            with closing(spread(tasks, where, BLOCK_BYTES)) as results:
+                for number, damage in results:
+                    self.check_in_use()
+                    if number != numbers[done]:
+                        progress.save(b"")
+                        progress.advance(self.manifest.chunk(numbers[done]).size_bytes)
+                        done += 1
+                    if damage:
+                        progress.stop_saving()
+                        damaged |= 1 << number
+                        with self._lock:
+                            self._unreadable |= isinstance(damage, Unreadable) << number
+        return damaged
+
+    def _checks(
+        self, numbers: list[int], place: Place, part: int | None, enough: Callable[[], bool]
+    ) -> Iterator[Callable[[], tuple[int, Exception | None]]]:
+        for chunk in map(self.manifest.chunk, numbers):
+            if enough():
+                return
+            starts = range(0, max(1, chunk.header_bytes // ENTRY_BYTES), TASK_BLOCKS)
+            for which in (slice(start, start + TASK_BLOCKS) for start in starts) if part is None else [part]:
+                yield partial(check_blocks, self.folder, place, chunk, which)
+
+    def scrub(self, chunks: Chunks) -> Chunks:
+        in_parts, in_tree = self._held
+        damaged = self._damaged_among(members(chunks & in_parts), self._parts.staging) & self._held.in_parts
+        lost = chunks & in_tree & ~in_parts
+        trees: list[Tree] = self._home.trees
+        for tree in trees:
+            if (lost := self._damaged_among(members(lost), tree)) and len(trees) > 1:
+                with self._lock:
+                    self._fingerprint = None  # so that the next request hashes it, even if a spare has the chunk
+                    self._save(self._held.in_tree)
+        return damaged | lost
 
     def _drop_parts(self) -> None:
-        if self._held.in_parts:
-            self._save(0, self._held.in_tree)
-        self._delete_parts()
+        """In one rename each, so that a late writer finds no folder."""
+        self._parts.start_afresh(None)
+        self._held = Held(0, self._held.in_tree)
+        for folder in self._parts.folders():
+            with self._scratch() as scrap:
+                move_folder(folder, scrap)
+                delete_tree(scrap)
 
-    def _delete_parts(self) -> None:
-        self._parts.delete_all_but_listing()
-
-    def _save(self, in_parts: Chunks, in_tree: Chunks) -> None:
-        self.check_in_use()
-        sets = (chunks.to_bytes(self._set_bytes, "little") for chunks in (in_parts, in_tree))
-        self._write_held(b"".join(sets) + bytes([self._flawed]))
-        self._held = Held(in_parts, in_tree)
-
-    def _write_held(self, data: bytes) -> None:
+    def _save(self, in_tree: Chunks, *, sync: bool = True) -> None:
         """In place, which needs no new space. A torn write claims nothing false, and `verify` mends it."""
+        self.check_in_use()
+        data = in_tree.to_bytes(self._set_bytes, "little") + bytes([self._flawed])
         with opened(self.folder / "held", os.O_WRONLY) as file:
-            write_all(file, data, 0)
-            os.fdatasync(file)
-
-    def _sync_held(self) -> None:
-        """The last run may have been killed between writing it and syncing it."""
-        sync_path(self.folder / "held")
-
-    def _read_held(self) -> tuple[Chunks, Chunks]:
-        saved, half, whole = (self.folder / "held").read_bytes(), self._set_bytes, self.dataset.whole
-        self._flawed = any(saved[2 * half :])
-        return int.from_bytes(saved[:half], "little") & whole, int.from_bytes(saved[half : 2 * half], "little") & whole
+            write_all(file, data + (self._fingerprint or bytes(HASH_BYTES)), 0)
+            if sync:
+                os.fdatasync(file)
+        self._held = Held(self._held.in_parts, in_tree)

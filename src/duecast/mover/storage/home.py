@@ -12,13 +12,15 @@ others are *spares*: further originals with the same files, from which a chunk i
 """
 
 import os
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
+from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING
 
 from duecast.config import is_bucket_url
-from duecast.dataset.manifest import Manifest
+from duecast.dataset.listing import Layout
 from duecast.model.errors import Conflict
+from duecast.mover.storage.chunks import listing_of
 from duecast.mover.storage.files import replace_file
 from duecast.mover.storage.tree import FolderTree, Role, Tree
 
@@ -40,19 +42,24 @@ def _origin_of(original: Tree) -> str:
     return _FOLLOWING * bool(original.follows_within) + _FOLDER * (original.role == Role.FOLDER) + original.location
 
 
+def _trees_now(home: "Home") -> list[Tree]:
+    home.load()
+    return home.trees
+
+
 class Home:
     def __init__(
         self,
         folder: Path,
         replicas: Path,
-        listing: Path,
-        manifest: Manifest,
+        usual_name: str,
+        layout: Layout,
         roots: Sequence[Path],
         buckets: "Buckets | None",
     ) -> None:
-        self._folder, self._replicas, self._listing, self._manifest = folder, replicas, listing, manifest
+        self._folder, self._replicas, self._listing, self._layout = folder, replicas, listing_of(folder), layout
         self._roots, self._buckets = roots, buckets
-        self.name = self._usual_name = manifest.dataset().folder
+        self.name = self._usual_name = usual_name
         """What the replica is called, or will be."""
         self._trees: dict[str, Tree] = {}  # by origin; replaced whole, so it is read unlocked
 
@@ -100,15 +107,16 @@ class Home:
         if self.has_replica and (tree := self.tree):
             self.name = tree.location.rpartition("/")[2]
 
-    def reopen(self) -> list[Tree]:
-        """Reads the listing afresh."""
-        self._open(list(self._trees), {})
-        return self.trees
+    @property
+    def opener(self) -> Callable[[], list[Tree]]:
+        """Gives the trees as they are when it is called, in any process."""
+        terms = self._folder, self._replicas, self._usual_name, self._layout, self._roots, self._buckets
+        return partial(_trees_now, Home(*terms))
 
     def claim_bucket(self, url: str) -> "BucketReplica":
         assert self._buckets
         self._buckets.claim(url, self._folder)
-        return self._buckets.replica(url, self._listing, self._manifest)
+        return self._buckets.replica(url, self._listing, self._layout)
 
     def move_to_replica(self) -> None:
         """The tree that it replaces is forgotten, since that was damaged. The spares stay."""
@@ -158,8 +166,8 @@ class Home:
             if not self._buckets:
                 raise Conflict(f"the store has a dataset at {place}, but the site has no `s3` table any more")
             opener = self._buckets.replica if _is_replica(origin) else self._buckets.original
-            return opener(place, self._listing, self._manifest)
+            return opener(place, self._listing, self._layout)
         if _is_replica(origin):
-            return FolderTree(self._replicas / (place or self._usual_name), self._listing, self._manifest, Role.REPLICA)
+            return FolderTree(self._replicas / (place or self._usual_name), self._listing, self._layout, Role.REPLICA)
         role, roots = Role.FILE if place == described else Role.FOLDER, () if described == origin else self._roots
-        return FolderTree(Path(place), self._listing, self._manifest, role, roots)
+        return FolderTree(Path(place), self._listing, self._layout, role, roots)

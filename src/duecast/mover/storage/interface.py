@@ -8,11 +8,12 @@ from typing import Protocol
 from duecast.dataset.manifest import Manifest
 from duecast.model.api import Symlinks
 from duecast.model.chunks import Chunks
+from duecast.model.orders import Job
 from duecast.mover.state_machine.space import Footprint, Vacancy
 from duecast.mover.state_machine.stock import Stored
 
 BLOCK_BYTES = 1 << 20
-"""Chunks are read in blocks, since one may be larger than memory."""
+"""Files are compared and uploaded in pieces of this size."""
 
 
 class Damaged(Exception):
@@ -45,9 +46,6 @@ class Sink(Protocol):
 
     def commit(self) -> None:
         """Makes the whole chunk durable, or raises."""
-
-    def suspend(self) -> int:
-        """Makes durable what has been verified. Returns the offset at which another sink may go on."""
 
     def close(self) -> None:
         """Gives up its open files. Call it in any case."""
@@ -83,31 +81,41 @@ class Copy(Protocol):
     def location(self) -> str:
         """Where its tree is, or will be."""
 
-    def read(self, chunk: int, block_bytes: int = BLOCK_BYTES) -> Iterator[bytes]:
-        """Yields blocks of at least this size. Raises Damaged in place of the last unless the whole chunk is right."""
-
     def source(self, chunk: int) -> Source:
         """Never blocks."""
 
-    def sink(self, chunk: int, offset: int = 0) -> Sink:
-        """Looks at two files at most. `offset` is from `Sink.suspend`. Raises Overtaken if that start is void."""
+    def sink(self, chunk: int, *, resumes: bool = False) -> Sink:
+        """Looks at three files at most. If the chunk `resumes`, an earlier sink goes on, unless it is void."""
 
     def sink_failed(self) -> None:
         """Call when a sink has raised an OSError other than Overtaken. It voids every chunk that is under way."""
 
-    def write(self, chunk: int, offset: int, data: bytes | memoryview) -> None:
-        """In order, and the last bytes of a chunk only once all of it has matched its hash. It may keep `data`."""
-
-    def place(self, chunks: Chunks) -> None:
-        """Puts these verified chunks where they outlast this mover. Call `confirm` next, if only with none."""
+    def may_hold(self, chunk: int) -> bool:
+        """Whether nothing has voided the chunk since its sink began. Never blocks."""
 
     def confirm(self, chunks: Chunks) -> None:
-        """Holds these placed chunks from now on, also after a power loss."""
+        """Holds these chunks, whose sinks have committed, from now on, also after a power loss."""
 
     def discard(self, chunks: Chunks) -> None: ...
 
     def verify(self, chunks: Chunks) -> None:
         """Hashes these afresh. Discards what is damaged, and holds again what has been put right."""
+
+    def recheck(self) -> None:
+        """Verifies all but a tree that nothing has touched since it was last hashed, be that before a restart."""
+
+    def scrub(self, chunks: Chunks) -> Chunks:
+        """Hashes these held chunks, and returns those that it can no longer serve."""
+
+    @property
+    def can_prepare(self) -> bool:
+        """Whether `prepare` has something to do. Never blocks."""
+
+    def prepare(self) -> None:
+        """Begins the landing: creates the small files that have arrived, out of sight. May discard instead."""
+
+    def abandon_tree(self) -> None:
+        """Gives up what `prepare` has built."""
 
     def has_vanished(self) -> bool:
         """A quick look: it has landed, yet its tree is not there."""
@@ -120,6 +128,10 @@ class Copy(Protocol):
 
 
 class Store(Protocol):
+    @property
+    def jobs(self) -> list[Job]:
+        """Those under way. Never blocks."""
+
     def recover(self) -> tuple[list[Copy], list[str]]:
         """What survived the last run, not yet verified, and a sentence for each thing that did not."""
 
@@ -150,6 +162,10 @@ class Store(Protocol):
 
     def scratch(self) -> AbstractContextManager[Path]:
         """An unused path on the store's file system."""
+
+    def load_scrubbed(self) -> bytes | None: ...
+
+    def save_scrubbed(self, data: bytes) -> None: ...
 
     def load_costs(self) -> bytes | None: ...
 

@@ -8,7 +8,7 @@ from collections.abc import Awaitable, Callable, Coroutine
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from typing import Any, TypeVar
-from weakref import WeakSet
+from weakref import WeakKeyDictionary, WeakSet
 
 from duecast.model.api import Publication
 from duecast.model.causes import MAX_ERROR_LENGTH, DiskFull, StorageFailed
@@ -33,7 +33,8 @@ class Threads:
     """Kinds of work that must not wait for each other. A thread starts only when it is first needed."""
 
     def __init__(self, turns: Turns) -> None:
-        self.jobs = Scheduler(turns)
+        self.workers = Workers()
+        self.jobs = Scheduler(turns, self.workers)
         """For all that can take long. The others are for short steps, most of which a link waits for."""
         self.write = ThreadPoolExecutor(1, "write")  # one, so that writes and removals keep their order
         self.read = ThreadPoolExecutor(4, "read")
@@ -42,7 +43,6 @@ class Threads:
         )  # reads of tiny files: more threads only fight for the interpreter
         self.bucket = ThreadPoolExecutor(16, "bucket")  # so that a bucket that hangs holds up no read from the disk
         self.chores = ThreadPoolExecutor(2, "chores")
-        self.workers = Workers()
 
     def close(self) -> None:
         self.jobs.close()
@@ -74,6 +74,7 @@ class Keeper:
         """Each is called with a dataset whose holding may have changed."""
         self._checking: set[Copy] = set()
         self._building: set[Copy] = set()  # their landings have begun
+        self._prepared_s = WeakKeyDictionary[Copy, float]()  # how long each landing took before its last chunk came
         self._freed: WeakSet[Copy] = WeakSet()
         self._to_remove: dict[str, Copy] = {}
         self._removing = False
@@ -106,7 +107,7 @@ class Keeper:
             self.trouble(notice)
         for copy in copies:
             self.take_in(copy)
-            self.check_soon(copy, copy.stored.dataset.whole)
+            self.check_soon(copy)
 
     def take_in(self, copy: Copy) -> None:
         if copy not in self._freed:
@@ -128,6 +129,19 @@ class Keeper:
         self.core.holds(stored)
         self.core.stocks[dataset].changed = _is_original(copy) and stored.held != stored.dataset.whole
         self.changed(dataset)
+        if copy not in self._building and self.core.is_to_land(dataset) and copy.can_prepare:
+            self._building.add(copy)
+            self.spawn(self._prepare(copy))
+
+    async def _prepare(self, copy: Copy) -> None:
+        try:
+            _, took_s = await self.threads.jobs.run(partial(timed_s, copy.prepare), copy.stored.dataset.id)
+            self._prepared_s[copy] = self._prepared_s.get(copy, 0.0) + took_s
+        except (OSError, Invalid, Damaged) as error:
+            self.failed("land", copy, error)
+            await asyncio.sleep(self.core.timing.stall_s)
+        self._building.discard(copy)
+        self.refresh(copy)
 
     def _note_loss(self, copy: Copy, lost: Chunks) -> None:
         dataset, where = copy.stored.dataset, f" in {copy.location!r}" if copy.stored.kept else ""
@@ -175,9 +189,9 @@ class Keeper:
         return max(stored.dataset.chunks - stored.held.bit_count(), int(not stored.landed)), copy.location
 
     async def discard(self, copy: Copy, chunks: Chunks) -> None:
-        """Damage seldom comes alone, so the rest of the copy is checked too."""
+        """Damage seldom comes alone, so the rest is checked too, unless it is a tree that nothing has touched."""
         await self._attempt(copy, "note damage to", on(self.threads.write, partial(copy.discard, chunks)))
-        self.check_soon(copy, copy.stored.held | copy.unreadable)
+        self.check_soon(copy)
 
     async def look_over(self, needed: set[str]) -> None:
         """Notices trees that were deleted, and chunks that are back: they may be the only ones there are."""
@@ -210,13 +224,15 @@ class Keeper:
             else:
                 self.trouble(f"{attempt}: {error}")
 
-    def check_soon(self, copy: Copy, chunks: Chunks) -> None:
+    def check_soon(self, copy: Copy, chunks: Chunks | None = None) -> None:
+        """Hashes these chunks, or else whatever may have changed."""
         if copy not in self._checking:
             self._checking.add(copy)
             self.spawn(self._check(copy, chunks)).add_done_callback(lambda _: self._checking.remove(copy))
 
-    async def _check(self, copy: Copy, chunks: Chunks) -> None:
-        await self._attempt(copy, "verify", self._hash(copy, chunks))
+    async def _check(self, copy: Copy, chunks: Chunks | None = None) -> None:
+        work = self.threads.jobs.run(copy.recheck) if chunks is None else self._hash(copy, chunks)
+        await self._attempt(copy, "verify", work)
 
     async def _hash(self, copy: Copy, chunks: Chunks) -> None:
         _, took_s = await self.threads.jobs.run(partial(timed_s, partial(copy.verify, chunks)))
@@ -227,6 +243,11 @@ class Keeper:
             self.core.speedometer.observe(Work(hash_bytes=dataset.bytes_in(chunks)), took_s)
 
     async def count_space(self) -> None:
+        for copy in list(self._prepared_s):
+            if not self.core.is_to_land(copy.stored.dataset.id):  # the space may have been promised to another
+                del self._prepared_s[copy]
+                await on(self.threads.chores, copy.abandon_tree)
+                self.refresh(copy)
         for copy in list(self._building):
             if self.copies.get(dataset := copy.stored.dataset.id) is copy:
                 self.core.takes(dataset, copy.footprint)
@@ -251,6 +272,7 @@ class Keeper:
 
         await self._attempt(copy, "land", self.threads.jobs.run(work, dataset))
         self._building.discard(copy)
+        took_s += self._prepared_s.pop(copy, 0.0)
         if sure and copy.has_replica and not was_kept and not copy.in_bucket:
             fixed = 1 if self.core.intake.small_writes else LANDING_SHARE
             self.core.speedometer.observe(Work(fixed, description.files, description.packed_bytes), took_s)
@@ -301,7 +323,7 @@ class Keeper:
 
     async def _verify_all(self, copies: list[Copy]) -> None:
         for copy in copies:
-            await self._check(copy, copy.stored.dataset.whole)
+            await self._check(copy)
 
     async def _attempt(self, copy: Copy, verb: str, work: Awaitable[None]) -> None:
         try:

@@ -1,203 +1,203 @@
-"""The chunks that a site has fetched: a sparse file for each segment, each TiB of the pack, and the listing."""
+"""The chunks that a site has fetched and not yet landed: which are there, and which must be hashed again first.
 
-import errno
-import itertools
+They lie in a staging folder with a random name, together with the *marks* that say so: a file for each of the site's
+movers, with a byte for each chunk. A mark is set only after its chunk is durable. A landing or a removal takes the
+whole folder away, so a mover that writes or marks late claims nothing.
+
+`state_machine.suspects` decides by the files' stamps. Movers that share a store see each other's writes, and use none.
+"""
+
 import os
 import stat
-from collections.abc import Iterable, Iterator
-from contextlib import contextmanager, suppress
+import threading
+import uuid
+from collections.abc import Iterator
+from contextlib import suppress
+from functools import partial
 from pathlib import Path
-from typing import NamedTuple
 
-from duecast.dataset.manifest import Manifest, slices
-from duecast.model.chunks import Chunks, runs, span
+from duecast.dataset.blocks import FIRST_LARGE
+from duecast.dataset.manifest import Manifest
+from duecast.model.chunks import Chunks, members, runs
+from duecast.mover.scheduler import give_way
 from duecast.mover.state_machine.suspects import Suspects
-from duecast.mover.state_machine.unsynced import UnsyncedChunks
-from duecast.mover.storage.files import FILE, delete_tree, evict, look_up, opened, read_exactly, sync_path, write_all
-from duecast.mover.storage.interface import Damaged, Overtaken
+from duecast.mover.storage.chunks import ChunkSink, Staging, headers_of, read_header
+from duecast.mover.storage.files import FILE, evict, look_up, opened, sync_path, write_all
+from duecast.mover.storage.interface import Overtaken
 
-PACK_FILE_BYTES = 1 << 40
-"""A pack can be most of a dataset, and ext4 allows a file no more than 16 TiB."""
-MAX_OPEN_PARTS = 16
-"""A chunk may lie in thousands of parts. Beyond this many they are synced early, and closed."""
+_STAGING, _MARKS = "staging-", "marks"
+_AS_DIGITS = b"0" + b"1" + b"0" * 254
 
 
-class _Stamp(NamedTuple):
-    inode: int
-    size_bytes: int
-    mtime_ns: int
-    ctime_ns: int
-
-    @classmethod
-    def of(cls, found: os.stat_result | None) -> "_Stamp | None":
-        return cls(found.st_ino, found.st_size, found.st_mtime_ns, found.st_ctime_ns) if found else None
-
-
-def open_part(path: Path) -> int:
-    """For writing. Whatever has taken its place is deleted, since only the store has any business in that folder."""
-    flags = os.O_WRONLY | os.O_CREAT | os.O_NOFOLLOW | os.O_NONBLOCK
-    try:
-        return os.open(path, flags, 0o600)
-    except PermissionError:
-        path.chmod(0o600)  # a landing that was cut short has made it read-only
-    except OSError as error:
-        if error.errno not in (errno.ELOOP, errno.EISDIR, errno.ENXIO):
-            raise
-        delete_tree(path)
-    return os.open(path, flags, 0o600)
+def make_staging(folder: Path) -> Staging:
+    (path := folder / f"{_STAGING}{uuid.uuid4().hex}").mkdir()
+    return Staging(path)
 
 
 class Parts:
-    """Its owner holds a lock around every call but `read`."""
+    """Its owner holds a lock around the calls that change the disk. `sink` and `void` need none."""
 
-    def __init__(self, folder: Path, manifest: Manifest) -> None:
-        self._folder, self._segments, self._chunk_bytes = folder, len(manifest.segments), manifest.chunk_bytes
-        full, rest_bytes = divmod(manifest.pack_bytes, PACK_FILE_BYTES)
-        sizes = (*manifest.segments, *[PACK_FILE_BYTES] * full, rest_bytes, manifest.listing_bytes)
-        self.starts, self._last = [0, *itertools.accumulate(sizes)], len(sizes) - 1
-        self.pack_offset = self.starts[self._segments]
-        self.listing = self.path(self._last)
-        self.unsynced = UnsyncedChunks(manifest.dataset())
-        self.suspects = Suspects[_Stamp]()
-        self._files: dict[int, int] = {}
-        """Each part stays open until it is synced: only a descriptor that wrote is sure to hear of a failure."""
-        self._named: set[int] = set()  # parts whose entry in the folder is known to be durable
+    def __init__(self, folder: Path, manifest: Manifest, mover: str, *, is_shared: bool) -> None:
+        self._folder, self._manifest, self._mover, self._is_shared = folder, manifest, mover, is_shared
+        self.staging: Staging | None = None
+        self.suspects = Suspects()
+        """It has a stamp for each large file that chunks share, and one for all those that lie inside a chunk."""
+        self._has_own_marks = False
+        self._notes = threading.Lock()
 
-    def path(self, part: int) -> Path:
-        if part < self._segments:
-            return self._folder / f"segment-{part}"
-        return self._folder / {self._segments: "pack", self._last: "listing"}.get(part, f"pack-{part - self._segments}")
+    def folders(self) -> list[Path]:
+        """There is one at most, unless two movers began a repair at once. Then the last counts."""
+        names = os.listdir(self._folder)  # noqa: PTH208 (it is far quicker)
+        return [self._folder / name for name in sorted(names) if name.startswith(_STAGING)]
 
-    def paths(self) -> list[Path]:
-        return [self.path(part) for part in range(self._last + 1)]
+    def load(self) -> Chunks:
+        """Returns the chunks that are marked."""
+        folders = self.folders()
+        if (staging := Staging(folders[-1]) if folders else None) != self.staging:
+            self.start_afresh(staging)
+        marked = 0
+        for path in self._mark_files():
+            with suppress(FileNotFoundError):
+                marked |= int(b"0" + path.read_bytes()[: self._manifest.chunks].translate(_AS_DIGITS)[::-1], 2)
+        return marked
 
-    def read(self, offset: int, size_bytes: int) -> bytes:
-        ranges = slices(self.starts, offset, size_bytes)
-        return b"".join(read_exactly(self.path(part), start, length) for part, start, length in ranges)
+    def sync_marks(self) -> None:
+        """The last run may have been killed between writing them and syncing them."""
+        for path in self._mark_files():
+            sync_path(path)
 
-    def write(self, chunk: int, offset: int, data: bytes | memoryview) -> None:
-        if not self.unsynced.extend(chunk, offset, len(data)):
-            raise Overtaken("the start of the chunk was lost when a write or a sync failed")
-        ranges, view = list(slices(self.starts, chunk * self._chunk_bytes + offset, len(data))), memoryview(data)
-        with self._voiding_on_failure():
-            self.look_for_changes(part for part, _, _ in ranges)
-            if not offset:
-                self.suspects.clear(chunk)
-            for part, start, length in ranges:
-                file = self._open(part)
-                write_all(file, view[:length], start)
-                self.suspects.stamps[part], view = _Stamp.of(os.fstat(file)), view[length:]
+    def start_afresh(self, staging: Staging | None) -> None:
+        with self._notes:
+            self.staging, self.suspects, self._has_own_marks = staging, Suspects(), False
 
-    def sync(self) -> None:
-        with self._voiding_on_failure():
-            for file in self._files.values():
+    def sink(self, number: int, *, resumes: bool = False) -> ChunkSink:
+        with self._notes:
+            if self.staging is None:
+                raise Overtaken("the dataset has landed")
+            if not resumes:
+                for files in self._files_of(number):
+                    if len(files) == 1:
+                        self._look(files)
+                self.suspects.begin(number)
+            return ChunkSink(self.staging, self._manifest.chunk(number))
+
+    def void(self) -> None:
+        with self._notes:
+            self.suspects.void()
+
+    def settle(self, chunks: Chunks) -> None:
+        """Call when their sinks have committed. Raises Overtaken if that counts for nothing."""
+        if not self.suspects.may_hold(chunks):
+            raise Overtaken("a chunk was lost when a write or a sync failed, or when the dataset landed")
+        self.note_stamps(chunks)
+        with self._notes:
+            self.suspects.under_way &= ~chunks
+
+    def mark(self, chunks: Chunks) -> None:
+        assert self.staging
+        path = self.staging.folder / _MARKS / self._mover
+        try:
+            if not self._has_own_marks:
+                path.parent.mkdir(exist_ok=True)
+            with opened(path, os.O_WRONLY | os.O_CREAT) as file:
+                for first, end in runs(chunks):
+                    write_all(file, b"\1" * (end - first), first)
                 os.fdatasync(file)
-            if not self._files.keys() <= self._named:
-                sync_path(self._folder)
-                self._named.update(self._files)
-            self.close()
+            for folder in () if self._has_own_marks else path.parents[:2]:
+                sync_path(folder)
+        except FileNotFoundError:
+            self._has_own_marks = False
+            raise Overtaken("the dataset has landed, or has been removed") from None
+        self._has_own_marks = True
 
-    def sync_files_of(self, chunks: Chunks) -> None:
-        """For chunks that another process wrote. What a failed sync left only in memory is dropped."""
-        self.sync()
-        for part in self._parts_with(chunks):
-            if (found := look_up(self.path(part))) and stat.S_ISREG(found.st_mode):
-                with self._voiding_on_failure(), opened(self.path(part), FILE) as file:
+    def unmark(self, chunks: Chunks) -> None:
+        """In place, which needs no new space."""
+        for path in self._mark_files():
+            with suppress(FileNotFoundError), opened(path, os.O_WRONLY) as file:
+                marks = path.read_bytes()
+                for chunk in members(chunks):
+                    if any(marks[chunk : chunk + 1]):
+                        write_all(file, b"\0", chunk)
+                os.fdatasync(file)
+
+    def is_under_way(self, number: int) -> bool:
+        return bool(self.suspects.under_way >> number & 1)
+
+    def suspect(self, chunks: Chunks) -> None:
+        with self._notes:
+            self.suspects.chunks |= chunks
+
+    def clear(self, chunks: Chunks) -> None:
+        """Call before they are hashed, so that a change meanwhile makes them suspect again."""
+        with self._notes:
+            self.suspects.chunks &= ~chunks
+
+    def look_for_changes(self, held: Chunks) -> None:
+        with self._notes:
+            self.suspects.under_way &= ~held
+        for files in self._all_files(held):
+            give_way()
+            with self._notes:
+                self._look(files)
+
+    def note_stamps(self, chunks: Chunks) -> None:
+        """Call after the mover itself has changed their files."""
+        for files in () if self._is_shared else self._all_files(chunks):
+            self.suspects.stamps[files] = self._stamp(files)
+
+    def inspect(self) -> tuple[Chunks, int]:
+        """Returns the chunks of the large files that have holes, and the latest mtime of any. It reads no data."""
+        chunks = latest_ns = 0
+        for number in range(self._manifest.layout.large_files) if (staging := self.staging) else ():
+            give_way()
+            assert staging
+            try:
+                with opened(staging.large_file(number), FILE) as file:
+                    found = os.fstat(file)
+                    latest_ns = max(latest_ns, found.st_mtime_ns)
+                    if stat.S_ISREG(found.st_mode) and os.lseek(file, 0, os.SEEK_HOLE) >= found.st_size:
+                        continue
+            except OSError:
+                pass
+            chunks |= self._chunks_of(range(number, number + 1))
+        return chunks, latest_ns
+
+    def sync_files_of(self, number: int) -> None:
+        """What a failed sync left only in memory is dropped, so that hashing the chunk shows what the disk has."""
+        assert self.staging
+        _, blocks = read_header(self._folder, self._manifest.chunk(number))
+        paths = {path for block in blocks for path, _, _ in self.staging.ranges(*block[:3])}
+        for path in headers_of(self._folder), *paths:
+            if (found := look_up(path)) and stat.S_ISREG(found.st_mode):
+                with opened(path, FILE) as file:
                     try:
                         os.fdatasync(file)
                     finally:
                         evict(file)
 
-    def replace_listing(self, listing: Path) -> None:
-        listing.replace(self.listing)
-        sync_path(self._folder)
+    def _mark_files(self) -> list[Path]:
+        with suppress(FileNotFoundError):
+            return list((self.staging.folder / _MARKS).iterdir()) if self.staging else []
+        return []
 
-    def close(self) -> None:
-        files, self._files = self._files, {}
-        for file in files.values():
-            with suppress(OSError):  # the descriptor is gone all the same, and only a sync says what is durable
-                os.close(file)
+    def _files_of(self, number: int) -> list[range]:
+        """The chunk's first large file, those inside it, and its last."""
+        chunk = self._manifest.chunk(number)
+        first, last = max(0, chunk.first_part - FIRST_LARGE), chunk.last_part - FIRST_LARGE
+        groups = range(first, first + 1), range(first + 1, last), range(max(first + 1, last), last + 1)
+        return [files for files in groups if files and last >= 0]
 
-    def look_for_changes(self, parts: Iterable[int] | None = None) -> None:
-        """Suspects the chunks of these parts, or of any, that are not as they were left."""
-        for part in range(self._last + 1) if parts is None else parts:
-            if self.suspects.look(part, _Stamp.of(look_up(self.path(part))), self._chunks_from(part, 0)):
-                self._named.discard(part)
-                if part in self._files:  # what is open may no longer be the part
-                    self.sync()
+    def _all_files(self, chunks: Chunks) -> Iterator[range]:
+        return iter({files: None for number in members(chunks) for files in self._files_of(number)})
 
-    def note_written_by_others(self, chunks: Chunks, held: Chunks) -> None:
-        """While several movers write to a part, its stamp says nothing. So it is noted once the part is full."""
-        self.suspects.chunks &= ~chunks
-        for part in self._parts_with(chunks):
-            if not self._chunks_from(part, 0) & ~held:
-                self.suspects.stamps[part] = _Stamp.of(look_up(self.path(part)))
+    def _chunks_of(self, files: range) -> Chunks:
+        return self._manifest.chunks_of_parts(range(FIRST_LARGE + files.start, FIRST_LARGE + files.stop))
 
-    def chunks_not_filled(self) -> Chunks:
-        """The chunks of each segment from its first hole on, or from where it ends too soon. It reads no data."""
-        chunks = 0
-        for part in range(self._segments):
-            filled_bytes = 0
-            with suppress(OSError), opened(self.path(part), FILE) as file:
-                filled_bytes = os.lseek(file, 0, os.SEEK_HOLE)
-            chunks |= self._chunks_from(part, filled_bytes)
-        return chunks
+    def _look(self, files: range) -> None:
+        if not self._is_shared:
+            self.suspects.look(files, self._chunks_of(files), partial(self._stamp, files))
 
-    def require_unchanged(self, parts: Iterable[int] | None = None) -> None:
-        """Raises Damaged if one of these parts, or any, has changed since the last look."""
-        for part in range(self._last + 1) if parts is None else parts:
-            now, before = _Stamp.of(look_up(self.path(part))), self.suspects.stamps.get(part)
-            # The ctime is left out, since it also changes when the tree of an earlier attempt is swept away.
-            if (now and now[:-1]) != (before and before[:-1]):
-                raise Damaged(f"{str(self.path(part))!r} was changed during the landing")
-
-    @contextmanager
-    def changing(self, part: int) -> Iterator[Path]:
-        """Lets a landing link a part and set its mode and time, without making it suspect."""
-        self.require_unchanged([part])
-        yield self.path(part)
-        self._named.discard(part)
-        if (
-            not (stamp := _Stamp.of(look_up(self.path(part))))
-            or stamp.size_bytes < self.starts[part + 1] - self.starts[part]
-        ):
-            raise Damaged(f"{str(self.path(part))!r} is too short")
-        self.suspects.stamps[part] = stamp
-
-    def delete_all_but_listing(self) -> None:
-        self.close()
-        self.unsynced.void()
-        self._named, self.suspects = set(), Suspects()
-        for path in self.paths()[:-1]:
-            delete_tree(path)
-
-    def _parts_with(self, chunks: Chunks) -> set[int]:
-        ranges = (
-            (first * self._chunk_bytes, min(end * self._chunk_bytes, self.starts[-1])) for first, end in runs(chunks)
-        )
-        return {part for start, end in ranges for part, _, _ in slices(self.starts, start, end - start)}
-
-    def _chunks_from(self, part: int, offset: int) -> Chunks:
-        start, end = self.starts[part] + offset, self.starts[part + 1]
-        return span(start // self._chunk_bytes, -(-end // self._chunk_bytes)) if start < end else 0
-
-    def _open(self, part: int) -> int:
-        if part not in self._files:
-            if len(self._files) >= MAX_OPEN_PARTS:
-                self.sync()
-            self._files[part] = open_part(self.path(part))
-        return self._files[part]
-
-    @contextmanager
-    def _voiding_on_failure(self) -> Iterator[None]:
-        try:
-            yield
-        except OSError:
-            voided = self.unsynced.void()
-            self.suspects.chunks |= voided << 1 | voided >> 1  # a chunk shares a page with each of its neighbours
-            for part, file in self._files.items():
-                evict(file)
-                with suppress(OSError):  # a write that failed halfway has changed the times, but nothing that is held
-                    self.suspects.stamps[part] = _Stamp.of(os.fstat(file))
-            self.close()
-            raise
+    def _stamp(self, files: range) -> int:
+        staging = self.staging
+        found = (look_up(staging.large_file(number)) if staging else None for number in files)
+        return hash(tuple(each and (each.st_ino, each.st_size, each.st_mtime_ns, each.st_ctime_ns) for each in found))

@@ -13,14 +13,14 @@ from collections.abc import Callable, Collection, Iterator
 from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
-from duecast.dataset.listing import Entry, Kind
-from duecast.dataset.manifest import Manifest
+from duecast.dataset.blocks import Block
+from duecast.dataset.listing import Entry, Kind, Layout
 from duecast.model.errors import Invalid
 from duecast.mover.scheduler import give_way
-from duecast.mover.storage.files import FILE, FOLDER, look_up, move_folder, opened
+from duecast.mover.storage.files import FILE, FOLDER, descend, look_up, move_folder, opened, write_all
 from duecast.mover.storage.index import Names
-from duecast.mover.storage.interface import BLOCK_BYTES
-from duecast.mover.storage.tree import same_shape, same_time, walk_listing
+from duecast.mover.storage.interface import BLOCK_BYTES, Damaged
+from duecast.mover.storage.tree import Tree, same_shape, same_time, walk_listing
 
 DISPLACED = "displaced"
 
@@ -97,12 +97,33 @@ def _have_same_bytes(one: Path | bytes, one_in: int | None, other: Path | bytes,
     return False
 
 
-def prune(top: Path, listing: Path, manifest: Manifest, displacer: Displacer, spared: Collection[Names] = ()) -> bool:
+def patch(replica: Tree, block: Block, data: bytes) -> None:
+    """Writes a block into the files of a replica that have other bytes there. Their modes and mtimes stay."""
+    rest = memoryview(data)
+    for inside, name, offset, size_bytes in replica.index().find(*block[:3]):
+        own, rest = rest[:size_bytes], rest[size_bytes:]
+        with descend(replica.top_names + inside) as folder, opened(name, FILE, folder) as old:
+            with suppress(OSError):  # a sector that cannot be read is mended by writing to it
+                if os.pread(old, size_bytes, offset) == own:
+                    continue
+            if not stat.S_ISREG((found := os.fstat(old)).st_mode) or found.st_nlink > 1:
+                raise Damaged("a user has a link to the file, so it must be replaced and not written to")
+            os.fchmod(old, found.st_mode | stat.S_IWUSR)
+            try:
+                with opened(name, os.O_WRONLY | os.O_NOFOLLOW | os.O_NONBLOCK, folder) as file:
+                    write_all(file, own, offset)
+            finally:
+                os.fchmod(old, found.st_mode)
+                os.utime(old, ns=(found.st_atime_ns, found.st_mtime_ns))
+            os.fsync(old)
+
+
+def prune(top: Path, listing: Path, layout: Layout, displacer: Displacer, spared: Collection[Names] = ()) -> bool:
     """Deletes a replica's own files, except at or below the `spared` paths. Returns whether its folder is gone."""
     found = look_up(top)
     if found is None or not stat.S_ISDIR(found.st_mode) or () in spared:
         return found is None
-    pruner = _Pruner(walk_listing(listing, manifest, ()), displacer, spared)
+    pruner = _Pruner(walk_listing(listing, layout, ()), displacer, spared)
     with _writable(top, None) as folder:
         pruner.empty(folder, ())
     return _remove_if_empty(top, None)
@@ -157,9 +178,9 @@ def _remove_if_empty(name: Path | bytes, parent: int | None) -> bool:
     return True
 
 
-def would_change(listing: Path, manifest: Manifest, paths: Collection[Names]) -> bool:
+def would_change(listing: Path, layout: Layout, paths: Collection[Names]) -> bool:
     """Whether a repair could touch a file at or below one of these paths, which start below the replica's top."""
-    for folder, entry in walk_listing(listing, manifest, ()) if paths else ():
+    for folder, entry in walk_listing(listing, layout, ()) if paths else ():
         own = (*folder, entry.name)
         for path in paths:
             if own[: len(path)] == path or (entry.kind != Kind.FOLDER and path[: len(own)] == own):

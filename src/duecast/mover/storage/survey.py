@@ -1,59 +1,105 @@
-"""Turns a directory tree into a listing and a manifest, and copies nothing."""
+"""Turns a directory tree into a listing, headers and a manifest, and copies nothing."""
 
 import errno
+import itertools
 import os
 import re
 import stat
-from collections.abc import Iterable, Iterator, Sequence
-from contextlib import suppress
+from collections.abc import Generator, Iterable, Iterator, Sequence
+from contextlib import closing, suppress
+from functools import partial
 from pathlib import Path
 from threading import Event
 from typing import NamedTuple
 
-import msgspec
 from blake3 import blake3
 
+from duecast.dataset.blocks import BLOCK_BYTES, HASH_BYTES, Block, Cutter, encode_header
 from duecast.dataset.listing import MAX_DEPTH, Entry, Kind, kept_mode
-from duecast.dataset.manifest import HASH_BYTES, Manifest
+from duecast.dataset.manifest import ROW, Manifest
 from duecast.model.api import Symlinks
-from duecast.model.dataset import MAX_SEGMENTS, SEGMENT_BYTES, chunk_bytes_for
 from duecast.model.errors import Conflict, Invalid
-from duecast.mover.scheduler import give_way
+from duecast.model.orders import Job
+from duecast.mover.scheduler import give_way, spread
+from duecast.mover.storage.chunks import Place, headers_of
 from duecast.mover.storage.files import FILE, FOLDER, descend, opened, sync_filesystem
 from duecast.mover.storage.index import Names
 from duecast.mover.storage.interface import Damaged
 from duecast.mover.storage.links import confine, leaves
+from duecast.mover.storage.progress import Jobs, Progress
 from duecast.mover.storage.replicas import DISPLACED
-from duecast.mover.storage.tree import FolderTree, Role, Tree, names_of, path_of
+from duecast.mover.storage.tree import (
+    TASK_BLOCKS,
+    FolderTree,
+    Role,
+    Tree,
+    names_of,
+    path_of,
+    walk_listing,
+    where_to_hash,
+)
 
 MAX_FOLLOWED_FOLDERS = 1 << 16
 """Links to folders that themselves have such links can multiply a small tree without end."""
+_KINDS = {stat.S_IFDIR: Kind.FOLDER, stat.S_IFREG: Kind.PACKED, stat.S_IFLNK: Kind.LINK}
 FEW_FILES = 64
 """Up to this many are synced one by one. For more, one sync of the whole file system is far quicker."""
 
 
 class Hasher:
-    """Hashes the chunks of a tree whose manifest still lacks that."""
+    """Hashes a tree's blocks on all cores, and writes its headers beside its listing."""
 
-    def __init__(self, closed: Event) -> None:
-        self.closed = closed
+    def __init__(self, closed: Event, jobs: Jobs) -> None:
+        self._closed, self._jobs = closed, jobs
 
-    def hashed(self, tree: Tree) -> Manifest:
-        return msgspec.structs.replace(tree.manifest, hashes=self.hashes(tree))
+    def manifest(self, tree: Tree, cutter: Cutter, name: str, chunk_bytes: int, fingerprint: bytes | None) -> Manifest:
+        """It goes on from where an earlier run stopped, if the tree still has the same `fingerprint`."""
+        chunk_bytes, rows = cutter.chunk_bytes(chunk_bytes), bytearray()
+        identity = None
+        if fingerprint:
+            identity = blake3(b"%d " % chunk_bytes + fingerprint).update_mmap(tree.listing).digest()
+        with (
+            self._jobs.begin(Job("publishing", tree.location, cutter.content_bytes), identity) as progress,
+            headers_of(tree.listing.parent).open("wb") as headers,
+            closing(self._digests(tree, cutter.chunks(chunk_bytes), progress)) as digests,
+        ):
+            for blocks, header_bytes in cutter.chunks(chunk_bytes):
+                header = encode_header([Block(*block[:3], next(digests)) for block in blocks], header_bytes)
+                headers.write(header)
+                rows += ROW.pack(blake3(header).digest(), headers.tell(), blocks[0].part, blocks[-1].part)
+            size_bytes = headers.tell() + cutter.content_bytes
+        return Manifest(2, name, size_bytes, min(chunk_bytes, size_bytes), cutter.layout, bytes(rows))
 
-    def hashes(self, tree: Tree) -> bytes:
-        return self.hash_range(tree, 0, len(tree.manifest.hashes) // HASH_BYTES)
+    def _digests(
+        self, tree: Tree, chunks: Iterator[tuple[list[Block], int]], progress: Progress
+    ) -> Generator[bytes, None, None]:
+        blocks = (block for own, _ in chunks for block in own)
+        batches = iter(lambda: list(itertools.islice(blocks, TASK_BLOCKS)), [])
+        for batch in batches:
+            if (saved := progress.replay(len(batch) * HASH_BYTES)) is None:
+                break
+            progress.advance(sum(block.size_bytes for block in batch))
+            yield from _split(saved)
+        else:
+            return
+        tasks = (partial(_hash_blocks, tree, each) for each in itertools.chain([batch], batches))
+        where = where_to_hash(tree.layout, progress.job.size_bytes, tree)
+        with closing(spread(tasks, where, BLOCK_BYTES)) as results:
+            for digests, size_bytes in results:
+                if self._closed.is_set():
+                    raise Conflict("the mover is stopping")
+                progress.save(digests)
+                progress.advance(size_bytes)
+                yield from _split(digests)
 
-    def hash_range(self, tree: Tree, first: int, end: int) -> bytes:
-        return b"".join(self._hash_chunk(tree, chunk * tree.manifest.chunk_bytes) for chunk in range(first, end))
 
-    def _hash_chunk(self, tree: Tree, start: int) -> bytes:
-        hasher, end = blake3(), min(start + tree.manifest.chunk_bytes, tree.size_bytes)
-        for offset in range(start, end, tree.block_bytes):
-            if self.closed.is_set():
-                raise Conflict("the mover is stopping")
-            hasher.update(tree.read(offset, min(tree.block_bytes, end - offset)))
-        return hasher.digest()
+def _hash_blocks(place: Place, blocks: list[Block]) -> tuple[bytes, int]:
+    digests = b"".join(blake3(place.read(*block[:3])).digest() for block in blocks)
+    return digests, sum(block.size_bytes for block in blocks)
+
+
+def _split(digests: bytes) -> Iterator[bytes]:
+    return (digests[start : start + HASH_BYTES] for start in range(0, len(digests), HASH_BYTES))
 
 
 class Bounds(NamedTuple):
@@ -74,18 +120,18 @@ class Bounds(NamedTuple):
 
 def survey(
     path: str, name: str | None, chunk_bytes: int, listing: Path, hasher: Hasher, bounds: Bounds, symlinks: Symlinks
-) -> tuple[FolderTree, bytes]:
-    """Writes the listing, and returns the tree with its fingerprint. A file is published as a folder with just it."""
+) -> tuple[FolderTree, Manifest, bytes]:
+    """Writes the listing, and returns the tree with its manifest and fingerprint. A file gets a folder around it."""
     real = bounds.admit(path)
     try:
         walk = _Walk(bounds, symlinks)
         top, role, entries = walk.begin(Path(path), real)
         own_name = Path(path).name if walk.has_followed else real.name
-        draft = write_listing(entries, name or name_after(Path(own_name)), chunk_bytes, listing)
+        cutter = write_listing(entries, listing)
         follows_within = bounds.roots if walk.has_followed else ()
-        tree = FolderTree(top, listing, draft, role, follows_within)
+        tree = FolderTree(top, listing, cutter.layout, role, follows_within)
         fingerprint = tree.fingerprint()
-        manifest = hasher.hashed(tree)
+        manifest = hasher.manifest(tree, cutter, name or name_after(Path(own_name)), chunk_bytes, fingerprint)
         _sync(tree)
         if not tree.has_its_shape() or fingerprint is None or tree.fingerprint() != fingerprint:
             raise Damaged
@@ -95,31 +141,18 @@ def survey(
         if error.errno in (errno.ENOSPC, errno.EDQUOT):  # the store's fault, not the path's
             raise
         raise Invalid("path", f"cannot read {os.fsdecode(error.filename or real)!r}: {error.strerror}") from None
-    return FolderTree(top, listing, manifest, role, follows_within), fingerprint
+    return tree, manifest, fingerprint
 
 
 def name_after(path: Path) -> str:
     return re.sub(r"[^A-Za-z0-9_.-]+", "-", path.name).lstrip("_.-")[:63] or "dataset"
 
 
-def write_listing(entries: Iterable[Entry], name: str, preferred_chunk_bytes: int, listing: Path) -> Manifest:
-    """Returns a manifest that lacks only its hashes."""
-    segments: list[int] = []
-    files = pack_bytes = 0
+def write_listing(entries: Iterable[Entry], listing: Path) -> Cutter:
+    cutter = Cutter()
     with listing.open("wb") as out:
-        for entry in entries:
-            large = entry.size_bytes >= SEGMENT_BYTES and len(segments) < MAX_SEGMENTS
-            if large:
-                segments.append(entry.size_bytes)
-            else:
-                pack_bytes += entry.size_bytes
-            out.write((entry._replace(kind=Kind.SEGMENT) if large else entry).encode())
-            files += 1
-        listing_bytes = out.tell()
-    size_bytes = sum(segments) + pack_bytes + listing_bytes
-    chunk_bytes = chunk_bytes_for(size_bytes, preferred_chunk_bytes)
-    no_hashes = bytes(HASH_BYTES * -(-size_bytes // chunk_bytes))
-    return Manifest(1, name, chunk_bytes, files, tuple(segments), pack_bytes, listing_bytes, no_hashes)
+        out.writelines(map(cutter.add, entries))
+    return cutter
 
 
 class _Walk:
@@ -191,8 +224,7 @@ class _Walk:
 def _entry(folder: int, name: bytes, depth: int) -> Entry:
     give_way()
     found = os.stat(name, dir_fd=folder, follow_symlinks=False)
-    kinds = {stat.S_IFDIR: Kind.FOLDER, stat.S_IFREG: Kind.PACKED, stat.S_IFLNK: Kind.LINK}
-    kind = kinds.get(stat.S_IFMT(found.st_mode))
+    kind = _KINDS.get(stat.S_IFMT(found.st_mode))
     if kind is None:
         raise Invalid("path", f"{os.fsdecode(name)!r} is not a file, a folder or a symbolic link")
     target = os.readlink(name, dir_fd=folder) if kind == Kind.LINK else b""
@@ -211,8 +243,8 @@ def _sync_if_writable(descriptor: int) -> None:
 
 def _sync(tree: FolderTree) -> None:
     """Syncs the files, since they may be the only copy there is."""
-    few = tree.manifest.files <= FEW_FILES
-    for folder, entry, _ in tree.entries_on_disk() if few else ():
+    few = tree.layout.files <= FEW_FILES
+    for folder, entry, _ in tree.on_disk(walk_listing(tree.listing, tree.layout, ())) if few else ():
         if entry.kind != Kind.LINK:
             with opened(entry.name, FILE, folder) as file:
                 _sync_if_writable(file)

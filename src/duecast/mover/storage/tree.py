@@ -1,25 +1,41 @@
-"""Reads a dataset's stream out of its files: a published original, or a replica."""
+"""Reads a dataset's parts out of its files: a published original, or a replica."""
 
 import itertools
 import os
 import stat
 from abc import ABC, abstractmethod
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from contextlib import suppress
 from enum import Enum, auto
+from functools import partial
 from pathlib import Path
+from typing import NamedTuple
 
 from blake3 import blake3
 
-from duecast.dataset.listing import Entry, Kind, read_entry, read_listing
-from duecast.dataset.manifest import Manifest
+from duecast.dataset.blocks import LISTING
+from duecast.dataset.listing import Entry, Kind, Layout, read_entry, read_listing
 from duecast.model.errors import Invalid
 from duecast.model.resources import Space
-from duecast.mover.scheduler import Lock, give_way
+from duecast.mover.scheduler import Where, give_way, spread
 from duecast.mover.storage.files import FOLDER, descend, disk_bytes, look_up, opened, read_exactly
-from duecast.mover.storage.index import Index, Names, with_folders
-from duecast.mover.storage.interface import BLOCK_BYTES, Damaged
+from duecast.mover.storage.index import Index, Names, Page, entries_on, index_of, where_for, with_folders
+from duecast.mover.storage.interface import Damaged
 from duecast.mover.storage.links import confine
+
+TASK_BLOCKS = 16
+"""One task hashes so many blocks."""
+MANY_BYTES = 1 << 25
+"""Hashing more than this is worth several threads."""
+
+
+def where_to_hash(layout: Layout, size_bytes: int, place: object) -> Where:
+    """A bucket is read from the deciding process, which must know when it is away, and by requests side by side."""
+    if isinstance(place, Tree) and place.in_bucket:
+        return Where.HERE
+    if isinstance(place, Tree) and where_for(layout) == Where.PROCESSES:
+        return Where.PROCESSES
+    return Where.THREADS if size_bytes > MANY_BYTES else Where.HERE
 
 
 def names_of(path: Path) -> Names:
@@ -30,10 +46,10 @@ def path_of(names: Names) -> Path:
     return Path(*map(os.fsdecode, names))
 
 
-def walk_listing(listing: Path, manifest: Manifest, top: Names) -> Iterator[tuple[Names, Entry]]:
+def walk_listing(listing: Path, layout: Layout, top: Names) -> Iterator[tuple[Names, Entry]]:
     """Each entry below the top folder, with the folder that it is in."""
     with listing.open("rb") as file:
-        for folder, entry in with_folders(itertools.islice(read_listing(file.read, manifest), 1, None)):
+        for folder, entry in with_folders(itertools.islice(read_listing(file.read, layout), 1, None)):
             give_way()
             yield top + folder, entry
 
@@ -41,27 +57,19 @@ def walk_listing(listing: Path, manifest: Manifest, top: Names) -> Iterator[tupl
 class Tree(ABC):
     """The listing is always a local file. The others are wherever the subclass finds them."""
 
-    block_bytes, in_bucket = BLOCK_BYTES, False
+    in_bucket = False
 
-    def __init__(self, location: str, top_names: Names, listing: Path, manifest: Manifest) -> None:
-        self.location, self.top_names, self.listing, self.manifest = location, top_names, listing, manifest
-        self.size_bytes = manifest.size_bytes
-        self._listing_offset = self.size_bytes - manifest.listing_bytes
-        self._index: Index | None = None
-        self._indexing = Lock()
+    def __init__(self, location: str, top_names: Names, listing: Path, layout: Layout) -> None:
+        self.location, self.top_names, self.listing, self.layout = location, top_names, listing, layout
 
     def index(self) -> Index:
         """Made when it is first needed, which takes a pass over the listing."""
-        with self._indexing:
-            self._index = self._index or Index(self.listing, self.manifest)
-            return self._index
+        return index_of(self.listing, self.layout)
 
-    def read(self, offset: int, size_bytes: int) -> bytes:
-        in_files = max(0, min(size_bytes, self._listing_offset - offset))
-        blocks = list(self._read_files(offset, in_files)) if in_files else []
-        if in_files < size_bytes:
-            blocks.append(read_exactly(self.listing, offset + in_files - self._listing_offset, size_bytes - in_files))
-        return b"".join(blocks)
+    def read(self, part: int, offset: int, size_bytes: int) -> bytes:
+        if part == LISTING:
+            return read_exactly(self.listing, offset, size_bytes)
+        return b"".join(self._read_files(self.index().find(part, offset, size_bytes)))
 
     @property
     def is_away(self) -> bool:
@@ -85,7 +93,7 @@ class Tree(ABC):
         """Whether all that no chunk's hash covers is in place: folders, links, modes, and where each file ends."""
 
     @abstractmethod
-    def _read_files(self, offset: int, size_bytes: int) -> Iterator[bytes]: ...
+    def _read_files(self, found: Iterable[tuple[Names, bytes, int, int]]) -> Iterator[bytes]: ...
 
 
 class Role(Enum):
@@ -99,13 +107,24 @@ class Role(Enum):
     """It merely contains the file that was published."""
 
 
+class _Look(NamedTuple):
+    """What a look at some entries shows, without reading any file."""
+
+    has_shape: bool = False
+    stamp: bytes | None = None
+    """None unless they are all as listed."""
+    names: int = 0
+    """In those that are folders, if that matters."""
+    disk_bytes: int = 0
+
+
 class FolderTree(Tree):
     """`top` has no symbolic links in it. None is followed, there or below, except to a place in `follows_within`."""
 
     def __init__(
-        self, top: Path, listing: Path, manifest: Manifest, role: Role = Role.FILE, follows_within: Sequence[Path] = ()
+        self, top: Path, listing: Path, layout: Layout, role: Role = Role.FILE, follows_within: Sequence[Path] = ()
     ) -> None:
-        super().__init__(str(top), names_of(top), listing, manifest)
+        super().__init__(str(top), names_of(top), listing, layout)
         self.role, self.follows_within = role, follows_within
 
     def exists(self) -> bool:
@@ -113,9 +132,9 @@ class FolderTree(Tree):
 
     def path(self) -> Names:
         """What the tree consists of: its top folder, or the one file that was published."""
-        if self.role == Role.FILE and self.manifest.files == 2:
+        if self.role == Role.FILE and self.layout.files == 2:
             with suppress(FileNotFoundError, Invalid):
-                [(folder, entry)] = walk_listing(self.listing, self.manifest, self.top_names)
+                [(folder, entry)] = walk_listing(self.listing, self.layout, self.top_names)
                 return (*folder, entry.name)
         return self.top_names
 
@@ -127,66 +146,75 @@ class FolderTree(Tree):
         except Invalid as error:
             raise Damaged(error.problem) from None
 
-    def _read_files(self, offset: int, size_bytes: int) -> Iterator[bytes]:
-        found = self.index().find(offset, size_bytes)
+    def _read_files(self, found: Iterable[tuple[Names, bytes, int, int]]) -> Iterator[bytes]:
         ranges = ((self._real((*self.top_names, *folder, name)), start, size) for folder, name, start, size in found)
         for folder_names, group in itertools.groupby(ranges, key=lambda each: each[0][:-1]):
             with descend(folder_names) as folder:
                 for names, file_offset, file_bytes in group:
                     yield read_exactly(names[-1], file_offset, file_bytes, folder)
 
-    def _entries(self) -> Iterator[tuple[Names, Entry]]:
-        """Each entry with its folder. Behind a link that is followed, that is the real folder and the real name."""
-        for folder, entry in walk_listing(self.listing, self.manifest, self.top_names):
-            if entry.kind == Kind.LINK or not self.follows_within:
-                yield self._real(folder), entry
-            else:
-                real = self._real((*folder, entry.name))
-                yield real[:-1], entry._replace(name=real[-1])
-
-    def entries_on_disk(self) -> Iterator[tuple[int, Entry, os.stat_result]]:
-        """Each entry, with its open folder and its present state."""
-        for folder_names, group in itertools.groupby(self._entries(), key=lambda found: found[0]):
+    def on_disk(self, placed: Iterable[tuple[Names, Entry]]) -> Iterator[tuple[int, Entry, os.stat_result]]:
+        """Each of these entries, with its open folder and its present state."""
+        for folder_names, group in itertools.groupby(map(self._resolve, placed), key=lambda found: found[0]):
             with descend(folder_names) as folder:
                 for _, entry in group:
+                    give_way()
                     yield folder, entry, os.stat(entry.name, dir_fd=folder, follow_symlinks=False)
+
+    def _resolve(self, placed: tuple[Names, Entry]) -> tuple[Names, Entry]:
+        """Behind a link that is followed, this gives the real folder and the real name."""
+        folder, entry = self.top_names + placed[0], placed[1]
+        if entry.kind == Kind.LINK or not self.follows_within:
+            return self._real(folder), entry
+        real = self._real((*folder, entry.name))
+        return real[:-1], entry._replace(name=real[-1])
 
     def fingerprint(self) -> bytes | None:
         """A write can hide from the mtime but not from the ctime. The mtime shows one made before the first look."""
-        hasher = blake3()
         try:
-            if not self._top_has_its_mode():
-                return None
-            if self.role == Role.FOLDER:
-                hasher.update(b"%d," % os.lstat(self.location).st_ctime_ns)
-            for folder, entry, found in self.entries_on_disk():
-                if not is_as_listed(folder, entry, found):
-                    return None
-                hasher.update(b"%d %d," % (found.st_ino, found.st_ctime_ns))
-        except (OSError, Invalid, Damaged):
+            return self._look().stamp
+        except OSError:
             return None
-        return hasher.digest()
 
     def space(self) -> Space | None:
-        try:
-            below_bytes = sum(disk_bytes(found) for _, _, found in self.entries_on_disk())
-            return Space(disk_bytes(os.lstat(self.location)) + below_bytes, self.manifest.files)
-        except (OSError, Invalid):
-            return None
+        with suppress(OSError):
+            if (look := self._look()).has_shape:
+                return Space(look.disk_bytes, self.layout.files)
+        return None
 
     def has_its_shape(self) -> bool:
+        look = self._look()
+        return look.has_shape and look.names < self.layout.files
+
+    def _look(self) -> _Look:
         try:
             if not self._top_has_its_mode():
-                return False
-            names = _count_names(os.fsencode(self.location), None) if self.role == Role.FOLDER else 0
-            for folder, entry, found in self.entries_on_disk():
-                if not (same_shape(folder, entry, found) and same_mode(entry, found)):
-                    return False
-                if self.role == Role.FOLDER and entry.kind == Kind.FOLDER:
-                    names += _count_names(entry.name, folder)
+                return _Look()
+            top, is_exact = os.lstat(self.location), self.role == Role.FOLDER
+            names = _count_names(os.fsencode(self.location), None) if is_exact else 0
+            tasks = (partial(self._look_at, page) for page in self.index().pages)
+            looks = list(spread(tasks, where_for(self.layout)))
         except (FileNotFoundError, NotADirectoryError, PermissionError, Invalid, Damaged):
-            return False
-        return names < self.manifest.files
+            return _Look()
+        stamps = [b"%d," % (is_exact * top.st_ctime_ns), *(look.stamp or b"" for look in looks)]
+        return _Look(
+            all(look.has_shape for look in looks),
+            blake3(b"".join(stamps)).digest() if all(stamps) else None,
+            names + sum(look.names for look in looks),
+            disk_bytes(top) + sum(look.disk_bytes for look in looks),
+        )
+
+    def _look_at(self, page: Page) -> _Look:
+        stamps, in_time, names, size_bytes = [], True, 0, 0
+        for folder, entry, found in self.on_disk(entries_on(self.listing, page)):
+            if not (same_shape(folder, entry, found) and same_mode(entry, found)):
+                return _Look()
+            in_time = in_time and (not stat.S_ISREG(found.st_mode) or same_time(found, entry.mtime_ns))
+            stamps.append(b"%d %d," % (found.st_ino, found.st_ctime_ns))
+            size_bytes += disk_bytes(found)
+            if self.role == Role.FOLDER and entry.kind == Kind.FOLDER:
+                names += _count_names(entry.name, folder)
+        return _Look(True, blake3(b"".join(stamps)).digest() if in_time else None, names, size_bytes)
 
     def _top_has_its_mode(self) -> bool:
         with descend(self.top_names) as top, self.listing.open("rb") as listing:
@@ -213,9 +241,5 @@ def same_mode(entry: Entry, found: os.stat_result) -> bool:
 
 def same_time(found: os.stat_result, mtime_ns: int) -> bool:
     """Allows for file systems that keep times less finely than the source's did."""
-    return any(found.st_mtime_ns == mtime_ns - mtime_ns % unit_ns for unit_ns in (1, 100, 10**3, 10**6, 10**9))
-
-
-def is_as_listed(folder: int, entry: Entry, found: os.stat_result) -> bool:
-    in_time = not stat.S_ISREG(found.st_mode) or same_time(found, entry.mtime_ns)
-    return same_shape(folder, entry, found) and same_mode(entry, found) and in_time
+    units_ns = 100, 10**3, 10**6, 10**9
+    return found.st_mtime_ns == mtime_ns or any(found.st_mtime_ns == mtime_ns - mtime_ns % unit for unit in units_ns)

@@ -55,7 +55,7 @@ class Inbox:
             self._keeper.hasten_removal(dataset)
             return Expect(claim.serial, (dataset, MANIFEST), None, claim.offset, MAX_MANIFEST_BYTES)
         try:
-            sink: Sink | OSError = self._keeper.copies[dataset].sink(claim.chunk)
+            sink: Sink | OSError = self._keeper.copies[dataset].sink(claim.chunk, resumes=bool(claim.offset))
         except OSError as error:
             sink = error
         return Expect(claim.serial, (dataset, claim.chunk), sink, claim.offset, claim.size_bytes)
@@ -108,7 +108,9 @@ class Inbox:
         """A transfer is recorded first, so that a chunk which a crash leaves held has its line."""
         record, of_copy = self._keeper.record, defaultdict[Copy, list[_Write]](list)
         for write in writes:
-            if write.copy:
+            if write.copy and not write.copy.may_hold(write.claim.chunk):
+                write.error = Overtaken("the chunk was lost when a write or a sync failed")
+            elif write.copy:
                 record.write("transfer", write.times | self._describe(write.claim))
                 of_copy[write.copy].append(write)
             else:
@@ -118,8 +120,7 @@ class Inbox:
             try:
                 copy.confirm(chunks)
             except OSError as error:
-                if not isinstance(error, Overtaken):  # or else it is for whoever overtook to say what is gone
-                    record.dropped(copy.stored.dataset.id, chunks)
+                record.dropped(copy.stored.dataset.id, chunks & ~copy.stored.held)
                 for write in batch:
                     write.error = error
 

@@ -31,8 +31,6 @@ from duecast.mover.transfer.wire import Wire
 from duecast.mover.workers import Channel
 from duecast.net import tls
 
-APART = False
-"""Until sources and sinks can be pickled."""
 MAX_COMMITS = 256
 """With this many chunks waiting to be synced, a lane is not read until the disk has caught up."""
 _HEADER_BYTES = FRAME_HEADER.size

@@ -17,7 +17,7 @@ from duecast.mover.state_machine.outlet import Drop
 from duecast.mover.storage.keeper import Keeper
 from duecast.mover.transfer.dialer import Dialer, cut
 from duecast.mover.transfer.inbox import Inbox
-from duecast.mover.transfer.lanes import APART, Arrived, Expect, Finished, Listening, ReceivingLane, Restart
+from duecast.mover.transfer.lanes import Arrived, Expect, Finished, Listening, ReceivingLane, Restart
 from duecast.mover.transfer.wire import Wire
 from duecast.mover.workers import Worker
 from duecast.net.tasks import first_to_end
@@ -156,7 +156,7 @@ class Receiver:
     ) -> None:
         preface = STREAM_PREFACE.pack(STREAM_MARK, connection.ticket, lane, streams)
         sockets = await self._dialer.streams(messages, preface, streams)
-        apart = APART and self._inlet.is_fast
+        apart = self._inlet.is_fast
         work = ReceivingLane(self._dialer.terms(self._neighbour), None if apart else self._inbox.arrivals)
         hear = partial(self._hear, connection, lane)
         connection.lanes[lane] = await self._keeper.threads.workers.start(work, sockets, hear, apart=apart)

@@ -19,7 +19,7 @@ from duecast.mover.state_machine.outlet import Drop, Grant, Outlet
 from duecast.mover.state_machine.pacer import Pacer
 from duecast.mover.storage.interface import Copy, Damaged, Source
 from duecast.mover.storage.keeper import Keeper
-from duecast.mover.transfer.lanes import APART, Progress, Read, SendingLane, Terms, Unserved
+from duecast.mover.transfer.lanes import Progress, Read, SendingLane, Terms, Unserved
 from duecast.mover.transfer.wire import Wire
 from duecast.mover.workers import Worker
 from duecast.net.tasks import first_to_end
@@ -111,7 +111,7 @@ class Sender:
             await self._messages.send_bytes(protocol.encode(await self._unsent.get()))
 
     async def _start_lanes(self) -> None:
-        start = partial(self._keeper.threads.workers.start, apart=APART and self._nominal_bps >= FAST_BPS)
+        start = partial(self._keeper.threads.workers.start, apart=self._nominal_bps >= FAST_BPS)
         while True:
             lane = await self._ready.get()
             self._lanes[lane] = await start(

@@ -6,6 +6,8 @@ last object is gone, with links to the manifest and the listing beside it. Only 
 nothing is ever deleted that this mover did not write, and no crash leaves objects behind.
 """
 
+import functools
+import pickle
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
@@ -15,6 +17,7 @@ import msgspec
 from blake3 import blake3
 
 from duecast.config import Cluster, is_bucket_url, split_bucket_url
+from duecast.dataset.listing import Layout
 from duecast.dataset.manifest import Manifest
 from duecast.model.errors import Invalid
 from duecast.mover.scheduler import Lock
@@ -32,9 +35,15 @@ def _note_for(url: str) -> str:
     return _NOTE + blake3(url.encode()).hexdigest()
 
 
+@functools.lru_cache(maxsize=1)
+def _connect(terms: bytes) -> "Buckets":
+    file, path, site = pickle.loads(terms)
+    return Buckets(Cluster(file, path), site)
+
+
 class Buckets:
     def __init__(self, cluster: Cluster, site: str) -> None:
-        entry = cluster.sites[site]
+        self._terms, entry = (cluster.file, cluster.path, site), cluster.sites[site]
         assert entry.s3
         self._entry, self._settings = entry.s3, cluster.settings
         self._roots = [root for root in entry.roots if is_bucket_url(root)]
@@ -45,17 +54,27 @@ class Buckets:
         self._pools: dict[str, ThreadPoolExecutor] = {}
         self._opening, self._deleting, self._closed = threading.Lock(), Lock(), threading.Event()
 
-    def original(self, url: str, listing: Path, manifest: Manifest) -> BucketTree:
-        return BucketTree(self._place(url), listing, manifest)
+    def __reduce__(self) -> tuple[object, tuple[bytes]]:
+        """A worker process connects once, by itself."""
+        return _connect, (self._pickled_terms,)
 
-    def replica(self, url: str, listing: Path, manifest: Manifest) -> BucketReplica:
-        return BucketReplica(self._place(url), listing, manifest)
+    @functools.cached_property
+    def _pickled_terms(self) -> bytes:
+        return pickle.dumps(self._terms)
+
+    def original(self, url: str, listing: Path, layout: Layout) -> BucketTree:
+        return BucketTree(self._place(url), listing, layout)
+
+    def replica(self, url: str, listing: Path, layout: Layout) -> BucketReplica:
+        return BucketReplica(self._place(url), listing, layout)
 
     def url_for(self, folder: str) -> str | None:
         """None if the site's replicas are directories."""
         return self._entry.replicas and f"{self._entry.replicas.rstrip('/')}/{folder}"
 
-    def survey(self, url: str, name: str | None, chunk_bytes: int, listing: Path, hasher: Hasher) -> BucketTree:
+    def survey(
+        self, url: str, name: str | None, chunk_bytes: int, listing: Path, hasher: Hasher
+    ) -> tuple[BucketTree, Manifest]:
         def inside(root: str) -> bool:
             return f"{url}/".startswith(f"{root.rstrip('/')}/")
 
@@ -122,7 +141,7 @@ class Buckets:
         withdraw(place)
         with suppress(FileNotFoundError, Invalid, msgspec.DecodeError):
             manifest = msgspec.msgpack.decode(note.with_suffix(".manifest").read_bytes(), type=Manifest)
-            return BucketReplica(place, note.with_suffix(".listing"), manifest).delete_files(self._closed.is_set)
+            return BucketReplica(place, note.with_suffix(".listing"), manifest.layout).delete_files(self._closed.is_set)
         return True
 
     def _place(self, url: str) -> Place:

@@ -3,7 +3,10 @@
 from collections.abc import Iterator
 from pathlib import Path
 
+from blake3 import blake3
+
 from duecast.dataset.listing import MAX_DEPTH, MAX_NAME_BYTES, Entry, Kind
+from duecast.dataset.manifest import Manifest
 from duecast.model.errors import Conflict, Invalid
 from duecast.mover.storage.buckets.client import Object
 from duecast.mover.storage.buckets.tree import BucketTree, Place
@@ -14,20 +17,22 @@ from duecast.mover.storage.survey import Hasher, name_after, write_listing
 FOLDER_MODE, FILE_MODE = 0o755, 0o644
 
 
-def survey(place: Place, name: str | None, preferred_chunk_bytes: int, listing: Path, hasher: Hasher) -> BucketTree:
+def survey(
+    place: Place, name: str | None, chunk_bytes: int, listing: Path, hasher: Hasher
+) -> tuple[BucketTree, Manifest]:
     """A single object is published as a folder that holds just that file."""
     try:
         top, objects = _list(place)
         if not objects:
             raise Invalid("path", f"there is nothing at {place.url!r}")
-        entries = _entries(top, objects)
-        draft = write_listing(entries, name or name_after(Path(place.url)), preferred_chunk_bytes, listing)
-        manifest = hasher.hashed(BucketTree(top, listing, draft))
+        cutter = write_listing(_entries(top, objects), listing)
+        tree, fingerprint = BucketTree(top, listing, cutter.layout), blake3(repr(objects).encode()).digest()
+        manifest = hasher.manifest(tree, cutter, name or name_after(Path(place.url)), chunk_bytes, fingerprint)
         if _list(place) != (top, objects):
             raise Damaged
     except Damaged:
         raise Conflict(f"{place.url!r} changed while it was being published") from None
-    return BucketTree(top, listing, manifest)
+    return tree, manifest
 
 
 def _list(place: Place) -> tuple[Place, dict[Names, Object]]:

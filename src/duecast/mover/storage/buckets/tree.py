@@ -16,12 +16,12 @@ from typing import NamedTuple, TypeVar
 import msgspec
 from blake3 import blake3
 
-from duecast.dataset.listing import Kind
-from duecast.dataset.manifest import Manifest
+from duecast.dataset.blocks import FIRST_LARGE, LISTING, PACK
+from duecast.dataset.listing import Kind, Layout
+from duecast.model.dataset import Dataset
 from duecast.model.errors import Invalid
 from duecast.mover.scheduler import BULK_BYTES, give_way
 from duecast.mover.storage.buckets.client import PART_BYTES, Bucket, Object
-from duecast.mover.storage.checking import Read
 from duecast.mover.storage.index import Names
 from duecast.mover.storage.interface import BLOCK_BYTES
 from duecast.mover.storage.tree import Tree, walk_listing
@@ -30,7 +30,7 @@ _A = TypeVar("_A")
 _B = TypeVar("_B")
 
 MAX_KEY_BYTES = 1024
-RANGE_BYTES = 2 << 20
+RANGE_BYTES = 1 << 19
 BATCH = 64
 PAGE_KEYS = 1000
 REQUESTS_AT_ONCE = 16
@@ -69,16 +69,16 @@ class Place(NamedTuple):
 
 class _File(NamedTuple):
     key: str
+    part: int
     offset: int
-    """In the stream."""
     size_bytes: int
 
 
 class BucketTree(Tree):
-    block_bytes, in_bucket = 8 * RANGE_BYTES, True
+    in_bucket = True
 
-    def __init__(self, place: Place, listing: Path, manifest: Manifest) -> None:
-        super().__init__(place.url, (), listing, manifest)
+    def __init__(self, place: Place, listing: Path, layout: Layout) -> None:
+        super().__init__(place.url, (), listing, layout)
         self._place, self._bucket = place, place.bucket
 
     @property
@@ -94,23 +94,25 @@ class BucketTree(Tree):
         except (FileNotFoundError, Invalid):
             return False
 
-    def _read_files(self, offset: int, size_bytes: int) -> Iterator[bytes]:
+    def _read_files(self, found: Iterable[tuple[Names, bytes, int, int]]) -> Iterator[bytes]:
         ranges = (
             (self._key((*folder, name)), start + done, min(RANGE_BYTES, length - done))
-            for folder, name, start, length in self.index().find(offset, size_bytes)
+            for folder, name, start, length in found
             for done in range(0, length, RANGE_BYTES)
         )
-        return self._place.each(lambda found: self._bucket.read(*found), ranges)
+        return self._place.each(lambda each: self._bucket.read(*each), ranges)
 
     def _key(self, names: Names) -> str:
         return f"{self._place.prefix}/{b'/'.join(names).decode(errors='surrogateescape')}".lstrip("/")
 
     def _files(self) -> Iterator[_File]:
-        offsets = {Kind.SEGMENT: 0, Kind.PACKED: sum(self.manifest.segments)}
-        for folder, entry in walk_listing(self.listing, self.manifest, ()):
-            if entry.kind in offsets:
-                yield _File(self._key((*folder, entry.name)), offsets[entry.kind], entry.size_bytes)
-                offsets[entry.kind] += entry.size_bytes
+        large, pack_offset = itertools.count(FIRST_LARGE), 0
+        for folder, entry in walk_listing(self.listing, self.layout, ()):
+            if entry.kind == Kind.LARGE:
+                yield _File(self._key((*folder, entry.name)), next(large), 0, entry.size_bytes)
+            elif entry.kind == Kind.PACKED:
+                yield _File(self._key((*folder, entry.name)), PACK, pack_offset, entry.size_bytes)
+                pack_offset += entry.size_bytes
 
     def _is_there(self, file: _File) -> bool:
         return self._bucket.size_bytes(file.key) == file.size_bytes
@@ -127,14 +129,15 @@ class BucketReplica(BucketTree):
                 hasher.update(repr(found).encode())
         return hasher.digest()
 
-    def upload(self, read: Read, *, resume: bool) -> None:
+    def upload(self, read: Callable[[int, int, int], bytes], *, resume: bool) -> None:
         """Withdraws the replica first. To resume is to pass over objects that have the right size."""
 
         def send(file: _File) -> None:
             if resume and self._is_there(file):
                 return
             end = file.offset + file.size_bytes
-            blocks = (read(start, min(BLOCK_BYTES, end - start)) for start in range(file.offset, end, BLOCK_BYTES))
+            starts = range(file.offset, end, BLOCK_BYTES)
+            blocks = (read(file.part, start, min(BLOCK_BYTES, end - start)) for start in starts)
             if file.size_bytes > PART_BYTES:
                 self._bucket.write_large(file.key, blocks, file.size_bytes)
             else:
@@ -147,7 +150,7 @@ class BucketReplica(BucketTree):
             if file.size_bytes > PART_BYTES:  # one at a time, as each goes in several parts at once
                 send(file)
         resume = False  # nothing reads the listing back, so it is never taken on trust
-        send(_File(f"{self._place.prefix}.listing", self._listing_offset, self.manifest.listing_bytes))
+        send(_File(f"{self._place.prefix}.listing", LISTING, 0, self.layout.listing_bytes))
 
     def delete_files(self, enough: Callable[[], bool]) -> bool:
         """Leaves objects that others have put under its prefix. Returns False if it stopped short."""
@@ -158,8 +161,8 @@ class BucketReplica(BucketTree):
             self._bucket.delete_keys(page)
         return True
 
-    def mark_complete(self) -> None:
-        self._bucket.write(_marker(self._place), msgspec.json.encode(self.manifest.dataset()))
+    def mark_complete(self, dataset: Dataset) -> None:
+        self._bucket.write(_marker(self._place), msgspec.json.encode(dataset))
 
     def _key(self, names: Names) -> str:
         key = super()._key(names)
