@@ -95,14 +95,14 @@ def hit(lab: Lab, name: str, fault: Callable[[str], None], times_s: list[float])
     eventually(lambda: (mover := movers_of(lab, site).get(name)) and mover.state != "away", 20, f"{name} coming back")
 
 
-def test_a_publication_outlives_the_lead_that_was_hashing_it(labs: Labs) -> None:
+def test_a_publication_outlives_the_steward_that_was_hashing_it(labs: Labs) -> None:
     lab = labs.start(backbone("a-b"), movers={"a": 3}, controllers=1, members=1)
     with (path := lab.layout.root("a") / "holes").open("wb") as file:
         file.truncate(4000 * MB)
     drafts: set[Path] = set()
 
     def hashing_has_begun() -> bool:
-        new = set(lab.layout.store("a").glob("scrap/*.draft")) - drafts
+        new = set(lab.layout.store("a").glob("movers/*/scrap/*/listing")) - drafts
         drafts.update(new)
         return bool(new)
 
@@ -113,7 +113,7 @@ def test_a_publication_outlives_the_lead_that_was_hashing_it(labs: Labs) -> None
             eventually(hashing_has_begun, 20)
             fault(lead)
             assert not any(lab.layout.store("a").glob("datasets/*")), "the fault came too late"
-            eventually(lambda: movers_of(lab, "a") and one_that(lab, "a", "leads") != lead, 20, "a new lead")  # noqa: B023
+            eventually(lambda: movers_of(lab, "a") and one_that(lab, "a", "leads") != lead, 20, "a new steward")  # noqa: B023
         assert publishing.result() == lab.client.publish("a", path)
 
 

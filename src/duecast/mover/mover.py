@@ -64,14 +64,16 @@ class Mover:
             inlet.max_lanes = cores()
             if inlet.is_fast:
                 keeper.threads.workers.warm_up()
+        site = self._core.site
+        is_shared, folder = self._cluster.shares_store(site), self._cluster.store_of(site) / "news"
+        news = News(keeper, folder, self._cluster.movers(site)) if is_shared else None
         await self._recover()
         keeper.spawn(self._server.run())
         for job in self._inbox.run, self._tick, self._count_space, *(each.run for each in self._receivers.values()):
             keeper.spawn(job())
         if self._cluster.sites[self._core.site].s3:
             keeper.spawn(keeper.watch_buckets())
-        if self._cluster.shares_store(site := self._core.site):
-            news = News(keeper, self._cluster.store_of(site) / "news", self._cluster.movers(site))
+        if news:
             keeper.spawn(news.run())
         self._start_site_jobs()
         while await self._due.wait():

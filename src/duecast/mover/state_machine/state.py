@@ -67,9 +67,10 @@ def _without_idle_probes(orders: Orders) -> Orders:
     return replace(orders, pulls=tuple(pulls))
 
 
-def _without_links(orders: Orders) -> Orders:
+def _suspended(orders: Orders) -> Orders:
+    """With every link closed, and no steward's rights."""
     pulls = tuple(replace(pull, rates=CLOSED, probe_bps=0, fetches=()) for pull in orders.pulls)
-    return replace(orders, pulls=pulls, serves=dict.fromkeys(orders.serves, CLOSED))
+    return replace(orders, pulls=pulls, serves=dict.fromkeys(orders.serves, CLOSED), steward=False)
 
 
 class MoverCore:
@@ -89,6 +90,10 @@ class MoverCore:
         self.space, self.speedometer = StoreSpace(), Speedometer()
         self.store, self.stalled = "", False
         """See `Inventory`."""
+        self.shares_store, self.may_delete = False, True
+        """In a shared store only the steward may, once it has shut its predecessors out and read all that they left."""
+        self.tenure = 0
+        """Goes up whenever the mover is found not to be the steward."""
         self._pauses = 0
         self._schedule = Schedule(settings, self.intake.inlets, self.stocks, self._out)
         self._fresh = False  # the orders came from a controller, not from the disk
@@ -133,9 +138,12 @@ class MoverCore:
             self._clock.forget()
         self._new_rates |= self.orders is not None and _rates(orders) != _rates(self.orders)
         orders = _without_idle_probes(orders)  # now, since orders that are saved or relayed get a later clock
-        if orders.incarnation not in ("", incarnation(self._boot, self._pauses)):
-            orders = _without_links(orders)
+        is_waking = self.intake.pulse.paused_since(now_s, now_s)  # these may have waited in its socket meanwhile
+        if orders.incarnation not in ("", incarnation(self._boot, self._pauses + is_waking)):
+            orders = _suspended(orders)
         self.orders, self._fresh = orders, fresh
+        self.tenure += not orders.steward
+        self.may_delete = orders.steward and (self.may_delete or not self.shares_store)
         self.hear_clock(orders.clock_s, now_s)
         if orders.troubles_told[0] == self._boot:
             self._troubles.confirm(orders.troubles_told[1])
@@ -156,9 +164,12 @@ class MoverCore:
 
     @property
     def is_steward(self) -> bool:
-        """Whether the leader has left it to this mover to land and delete in the store, and has not since lost it."""
-        orders = self.orders
-        return bool(orders and orders.steward and orders.incarnation in ("", incarnation(self._boot, self._pauses)))
+        return bool(self.orders and self.orders.steward)
+
+    def allow_deleting(self) -> None:
+        self.may_delete = self.is_steward
+        if self.orders:
+            self._tidy(self.orders)
 
     def serve_bps(self, neighbour: str, now_s: float) -> int:
         """Nothing just after a freeze, since news of a lower rate may be waiting to be read."""
@@ -177,17 +188,18 @@ class MoverCore:
         """Call every `timing.tick_s`."""
         late_s = now_s - self.intake.pulse.beat_s - self.timing.tick_s
         woken = self.intake.pulse.paused_since(now_s, now_s)
+        self._pauses += woken
         self.intake.pulse.beat(now_s)
         self.intake.lagged(late_s)
         if late_s > self.timing.strain_s:
             self.strained(now_s)
             for inlet in self.intake.inlets.values():  # a neighbour is not silent just because nobody listened
                 inlet.heard_s, inlet.fed_s = min(now_s, inlet.heard_s + late_s), min(now_s, inlet.fed_s + late_s)
-        self._pauses += woken
         if self.orders is None:
             return
         if woken and self.orders.incarnation:  # its shares of the links may be others' by now
-            self.orders, self._new_rates = _without_links(self.orders), True
+            self.orders, self._new_rates = _suspended(self.orders), True
+            self.may_delete, self.tenure = False, self.tenure + 1
             self.intake.order(self.orders.pulls, self.leader_s(now_s), now_s)
         (self._schedule.update if woken else self._schedule.tick)(self.leader_s(now_s))
         self.intake.tick(self.leader_s(now_s), now_s)
@@ -359,7 +371,7 @@ class MoverCore:
 
     def _is_unwanted(self, stock: Stock) -> bool:
         dataset, kept = stock.dataset.id, stock.stored and stock.stored.kept
-        if stock.stored and not self.is_steward:
+        if stock.stored and not self.may_delete:
             return False
         return self._fresh and (dataset in self._removals if kept else dataset not in self._duties)
 

@@ -11,6 +11,7 @@ costs                 how long each kind of local work takes here; delete it to 
 scrubbed              where the scrub has got to
 progress/             what long publications and verifications have hashed so far
 movers/<mover>/       if several movers share the store: the lock, scrap, orders and costs of each
+news/, stewards/      and what they tell each other, and who may delete; see `news` and `fence`
 format-2              an empty file, whose name gives the version of all this
 """
 
@@ -39,6 +40,7 @@ from duecast.mover.scheduler import Lock
 from duecast.mover.state_machine.space import Vacancy
 from duecast.mover.storage.chunks import headers_of, listing_of
 from duecast.mover.storage.copy import DiskCopy
+from duecast.mover.storage.fence import Fence
 from duecast.mover.storage.files import (
     GONE,
     delete_tree,
@@ -53,7 +55,7 @@ from duecast.mover.storage.files import (
 )
 from duecast.mover.storage.held import HeldChunks, Premises, empty_held
 from duecast.mover.storage.index import Names
-from duecast.mover.storage.interface import Copy
+from duecast.mover.storage.interface import Copy, Overtaken
 from duecast.mover.storage.parts import make_staging
 from duecast.mover.storage.progress import Jobs
 from duecast.mover.storage.replicas import Displacer, prune, would_change
@@ -146,6 +148,9 @@ class DiskStore:
         """Give the `mover`'s name if it shares the store with others."""
         self._folder, self._roots, self._buckets = folder.resolve(), roots, buckets
         self._own, self.is_shared = own_folder(self._folder, mover), mover is not None
+        self._fence = Fence(self._folder) if self.is_shared else None
+        if self._fence and buckets:
+            buckets.guard(self._fence)
         self._jobs = Jobs(self._folder / "progress")
         self._notices: deque[str] = deque(maxlen=MAX_NOTICES)
         self._premises = Premises(
@@ -186,7 +191,9 @@ class DiskStore:
         for dataset in sorted(self._unread):
             with self._lock:
                 try:
-                    if dataset in self._unread and (copy := patiently(partial(self._load_copy, dataset))):
+                    if dataset in self._copies:
+                        self._unread.discard(dataset)
+                    elif dataset in self._unread and (copy := patiently(partial(self._load_copy, dataset))):
                         copies.append(copy)
                 except OSError as error:
                     self._notices.append(f"cannot read dataset {dataset[:12]}, and will try again: {error}")
@@ -212,6 +219,19 @@ class DiskStore:
                 self._leave(copy)
             return None
 
+    def become_steward(self, stamp: tuple[int, int]) -> None:
+        assert self._fence
+        with self._lock:
+            self._drop_removals()
+            self._fence.take(stamp)
+            self._unread |= set(self.dataset_ids()) - self._copies.keys()  # its predecessor may have half removed some
+
+    def _drop_removals(self) -> None:
+        """What this mover set out to remove as an earlier steward may be wanted again by now."""
+        for copy in self._half_removed.values():
+            self._leave(copy)
+        self._half_removed.clear()
+
     def _load_copy(self, dataset: str, manifest: Manifest | None = None) -> DiskCopy | None:
         """Returns None if the folder is of no use, and has been discarded. Only proof of that will do."""
         folder, copy = self._folder / "datasets" / dataset, None
@@ -229,7 +249,7 @@ class DiskStore:
             copy = None
         if copy:
             self._enter(copy)
-        elif look_up(folder):
+        elif look_up(folder) and self._may_delete:
             self._discard(folder)
         self._unread.discard(dataset)
         return copy
@@ -307,7 +327,9 @@ class DiskStore:
         """The replica goes first: a crash in between must not leave one that nobody knows of."""
         own = self._half_removed[dataset]
         own.retire()
-        self._check_not_fenced()
+        if not self._may_delete:
+            self._drop_removals()
+            raise Overtaken("another mover is the steward")
         if self._buckets:
             self._buckets.release(own.folder)
         if own.has_replica and not own.in_bucket and look_up(own.folder):  # or an earlier attempt got past this
@@ -327,12 +349,11 @@ class DiskStore:
         self._leave(own)
 
     def _through_fence(self, path: Path) -> Path:
-        """The same place by way of the mover's scrap folder, so that a rename fails once that has been taken away."""
-        return self._own / "scrap/../../.." / path.relative_to(self._folder) if self.is_shared else path
+        return self._fence.through(path) if self._fence else path
 
-    def _check_not_fenced(self) -> None:
-        if self.is_shared:
-            self._through_fence(self._folder).stat()
+    @property
+    def _may_delete(self) -> bool:
+        return self._fence is None or self._fence.is_held
 
     def _claim_name(self, copy: HeldChunks) -> str:
         """NAME@ID with 12 digits of the id, unless that is taken. Then with all of them, and at worst a number too."""
@@ -391,6 +412,8 @@ class DiskStore:
         yield self._jobs.sweep
         yield from [partial(self._retry_removal, dataset) for dataset in list(self._half_removed)]
         yield from [partial(self._delete_scrap, path) for path in list(self._scrap)]
+        if not self._may_delete:
+            return
         yield from [partial(self._delete_removed, folder) for folder in (self._folder / "removed").iterdir()]
         yield from [self._buckets.sweep] if self._buckets else []
 
@@ -398,7 +421,7 @@ class DiskStore:
         """Makes again what has been deleted under a running mover. The chunks that it lost are noticed as damage."""
         for name in _FOLDERS:
             (self._folder / name).mkdir(exist_ok=True)
-        if self.is_shared:  # what is gone may have been removed, or fenced off, by another mover
+        if self.is_shared:  # what is gone may have been removed by another mover
             return
         (self._own / "scrap").mkdir(exist_ok=True)
         for dataset in self._copies.keys() - os.listdir(self._folder / "datasets"):  # noqa: PTH208 (it is far quicker)

@@ -144,6 +144,9 @@ class Store(Protocol):
     def reload(self, dataset: str) -> Copy | None:
         """Reads afresh what the store has of it, since another mover may have changed that. None if it has nothing."""
 
+    def become_steward(self, stamp: tuple[int, int]) -> None:
+        """In a shared store, lets this mover delete, and no earlier steward. `stamp` is that of its orders."""
+
     def create(self, manifest: Manifest) -> Copy:
         """Returns the copy that it has already, if any."""
 

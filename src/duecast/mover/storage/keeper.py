@@ -316,8 +316,12 @@ class Keeper:
     def _remove(self, copy: Copy) -> None:
         dataset = copy.stored.dataset
         try:
+            if not self.core.may_delete:
+                raise Overtaken(errno.EINTR, "another mover is the steward")
             self.store.remove(copy)
             self.record.dropped(dataset.id, copy.stored.held)
+        except Overtaken:
+            self._freed.discard(copy)  # it is still there, and is the new steward's to remove
         except OSError as error:
             log.warning("cannot remove %s: %s", dataset.folder, error)
 

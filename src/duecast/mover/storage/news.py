@@ -18,6 +18,7 @@ import msgspec
 from msgspec import Struct
 
 from duecast.model.dataset import DatasetId
+from duecast.mover.storage.interface import Overtaken
 from duecast.mover.storage.keeper import Keeper
 
 MAX_NEWS = 256
@@ -54,7 +55,9 @@ class News:
         self._stale: dict[str, None] = {}
         """What it has to read again, the most pressing last."""
         self._answered_s = time.monotonic()
-        self._is_steward = False
+        self._tenure: int | None = None
+        """The one of the mover's spells as steward for which it has taken the fence."""
+        self._core.shares_store, self._core.may_delete = True, False
         keeper.listeners.append(self._changed.add)
 
     async def run(self) -> None:
@@ -69,6 +72,10 @@ class News:
                     self._note(await self._list() ^ self._keeper.copies.keys())
                 for dataset in list(islice(reversed(self._stale), RELOADS_PER_LOOK)):
                     await self._reload(dataset)
+                if self._tenure == self._core.tenure and not self._stale and not self._core.may_delete:
+                    self._core.allow_deleting()
+            except Overtaken:  # its orders are out of date, and it will soon know
+                pass
             except OSError as error:
                 self._keeper.storage_failed(f"cannot read the shared store: {error.strerror}", error)
                 await asyncio.sleep(self._core.timing.stall_s)
@@ -80,13 +87,15 @@ class News:
             self._core.stalled = time.monotonic() - self._answered_s > self._core.settings.silence_s
 
     async def _exchange(self) -> None:
-        has_missed = self._core.is_steward and not self._is_steward
-        if has_missed:  # the last steward may have died between a change and its bulletin
-            self._series = uuid.uuid4().hex
+        core = self._core
+        tenure = core.tenure
+        if has_missed := core.is_steward and self._tenure != tenure:
+            self._series = uuid.uuid4().hex  # the last steward may have died between a change and its bulletin
+            await asyncio.to_thread(self._keeper.store.become_steward, core.obeying)
         self._latest.extend(self._changed)
         self._count += len(self._changed)
         self._changed.clear()
-        is_steward, own = self._core.is_steward, Bulletin(self._series, self._count, tuple(self._latest))
+        own = Bulletin(self._series, self._count, tuple(self._latest))
         self._core.store = await asyncio.to_thread(self._name_of_store)
         bulletins = await asyncio.to_thread(self._write_and_read, own)
         changes = [bulletin.since(self._heard[mover]) for mover, bulletin in bulletins.items()]
@@ -96,7 +105,9 @@ class News:
             self._note(everything & duties)
         self._note({dataset for datasets in changes for dataset in datasets or ()})
         self._heard.update(bulletins)
-        self._is_steward, self._answered_s = is_steward, time.monotonic()
+        self._answered_s = time.monotonic()
+        if has_missed:
+            self._tenure = tenure
 
     def _name_of_store(self) -> str:
         """The first mover to use the store gives it a random name."""
@@ -141,5 +152,5 @@ class News:
             keeper.forget(dataset)
         if copy:
             keeper.take_in(copy)
-        if not was_changed and not (is_news and self._is_steward):
+        if not was_changed and not (is_news and self._core.is_steward):
             self._changed.discard(dataset)

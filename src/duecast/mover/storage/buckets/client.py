@@ -19,6 +19,7 @@ from obstore.store import S3Store
 from duecast.config import S3Entry
 from duecast.model.errors import Invalid
 from duecast.model.settings import Settings
+from duecast.mover.storage.buckets.expiring import ExpiringRequests
 from duecast.mover.storage.interface import Damaged
 
 _T = TypeVar("_T")
@@ -51,7 +52,16 @@ def read_credentials(path: Path) -> Credentials:
 
 
 class Bucket:
-    def __init__(self, name: str, entry: S3Entry, credentials: Credentials | None, settings: Settings) -> None:
+    def __init__(
+        self,
+        name: str,
+        entry: S3Entry,
+        credentials: Credentials | None,
+        settings: Settings,
+        expiring: ExpiringRequests | None = None,
+    ) -> None:
+        """Give `expiring` if the site has other movers, one of which may take over from this one."""
+        self._expiring = expiring
         access = {"endpoint": entry.endpoint, "region": entry.region}
         access |= msgspec.structs.asdict(credentials) if credentials else {}
 
@@ -119,13 +129,26 @@ class Bucket:
         at_once = max(1, UPLOADING_BYTES // part_bytes)
         self._call(key, lambda: self._slow.put(key, blocks, chunk_size=part_bytes, max_concurrency=at_once))
 
+    def write_marker(self, key: str, data: bytes) -> None:
+        if expiring := self._expiring:
+            self._call(key, lambda: expiring.write(self._slow, key, data))
+        else:
+            self.write(key, data)
+
     def delete(self, key: str) -> None:
         if self.find(key):
-            self._call(key, lambda: self._slow.delete(key))
+            self._delete(key)
 
-    def delete_keys(self, keys: list[str]) -> None:
-        """Some may be gone already."""
-        self._call(keys[0], lambda: self._slow.delete(keys))
+    def delete_keys(self, keys: list[str], each: Callable[[Callable[[str], None], list[str]], Iterator[None]]) -> None:
+        """Some may be gone already. A request for many objects cannot be made to expire."""
+        if self._expiring:
+            list(each(self._delete, keys))
+        else:
+            self._call(keys[0], lambda: self._slow.delete(keys))
+
+    def _delete(self, key: str) -> None:
+        expiring = self._expiring
+        self._call(key, lambda: expiring.delete(self._slow, key) if expiring else self._slow.delete(key))
 
     def _call(self, key: str, request: Callable[[], _T]) -> _T:
         if failure := self._failure:

@@ -22,8 +22,10 @@ from duecast.dataset.manifest import Manifest
 from duecast.model.errors import Invalid
 from duecast.mover.scheduler import Lock
 from duecast.mover.storage.buckets.client import Bucket, read_credentials
+from duecast.mover.storage.buckets.expiring import ExpiringRequests
 from duecast.mover.storage.buckets.survey import survey
 from duecast.mover.storage.buckets.tree import REQUESTS_AT_ONCE, BucketReplica, BucketTree, Place, withdraw
+from duecast.mover.storage.fence import Fence
 from duecast.mover.storage.files import look_up, replace_file, sync_path
 from duecast.mover.storage.survey import Hasher
 
@@ -53,6 +55,11 @@ class Buckets:
         self._buckets: dict[str, Bucket] = {}
         self._pools: dict[str, ThreadPoolExecutor] = {}
         self._opening, self._deleting, self._closed = threading.Lock(), Lock(), threading.Event()
+        self._expiring: ExpiringRequests | None = None
+
+    def guard(self, fence: Fence) -> None:
+        """From now on it deletes, and marks a replica complete, only while it holds the fence."""
+        self._expiring = ExpiringRequests(fence, self._closed)
 
     def __reduce__(self) -> tuple[object, tuple[bytes]]:
         """A worker process connects once, by itself."""
@@ -148,6 +155,6 @@ class Buckets:
         name, prefix = split_bucket_url(url, "path")
         with self._opening:
             if name not in self._buckets:
-                self._buckets[name] = Bucket(name, self._entry, self._credentials, self._settings)
+                self._buckets[name] = Bucket(name, self._entry, self._credentials, self._settings, self._expiring)
                 self._pools[name] = ThreadPoolExecutor(REQUESTS_AT_ONCE, "request")
         return Place(self._buckets[name], prefix, self._pools[name])

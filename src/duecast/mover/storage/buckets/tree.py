@@ -158,11 +158,11 @@ class BucketReplica(BucketTree):
         while page := list(itertools.islice(keys, PAGE_KEYS)):
             if enough():
                 return False
-            self._bucket.delete_keys(page)
+            self._bucket.delete_keys(page, self._place.each)
         return True
 
     def mark_complete(self, dataset: Dataset) -> None:
-        self._bucket.write(_marker(self._place), msgspec.json.encode(dataset))
+        self._bucket.write_marker(_marker(self._place), msgspec.json.encode(dataset))
 
     def _key(self, names: Names) -> str:
         key = super()._key(names)
