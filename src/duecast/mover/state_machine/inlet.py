@@ -60,7 +60,7 @@ class Inlet:
         self.slot_bytes = 0
         """Payload received in this slot."""
         self._debt_bytes, self._debt_s = 0.0, now_s
-        self._drained_s = self._renewed_s = self._ramp_until_s = -math.inf
+        self._drained_s = self._renewed_s = self.ramp_until_s = -math.inf
         self.reset(connected=False)
 
     def reset(self, *, connected: bool) -> None:
@@ -156,11 +156,11 @@ class Inlet:
 
     def piece(self, size_bytes: int, sent_s: float, arrived_s: float, *, held_up: bool) -> None:
         self.slot_bytes += size_bytes
-        is_striped, self._arrived_s = sum(lane.streams for lane in self.lanes.values()) > 1, arrived_s
-        if is_striped and arrived_s < self._ramp_until_s:
+        self._arrived_s = arrived_s
+        if arrived_s < self.ramp_until_s:
             self.meter.distrust(arrived_s)
         # On many streams pieces overlap, and wait for each other's lost packets. That is no queue, unless it is longer.
-        slack_s = self.round_trip_s + 2 * self._timing.piece_s if is_striped and not held_up else 0.0
+        slack_s = self.round_trip_s + 2 * self._timing.piece_s if self.is_striped and not held_up else 0.0
         self.meter.piece(size_bytes, sent_s, arrived_s, slack_s)
 
     def listening(self, number: int, frames: int, quiet_s: float, busy_share: float, now_s: float) -> None:
@@ -178,11 +178,18 @@ class Inlet:
         long_ago_s = now_s - 3 * self._timing.tick_s
         return any(max(self.lanes[each.lane].told_s, each.asked_s) < long_ago_s for each in self.claims.values())
 
+    @property
+    def is_striped(self) -> bool:
+        return sum(lane.streams for lane in self.lanes.values()) > 1
+
+    def wake_up(self, now_s: float) -> None:
+        """Call before each ask. Streams that have been idle start slowly."""
+        if self.is_striped and not self.claims and now_s - self._arrived_s > 2 * self.round_trip_s + self._timing.queue_s:
+            self.ramp_until_s = now_s + RAMP_ROUND_TRIPS * self.round_trip_s
+
     def add(self, claim: Claim) -> None:
         if not self.claims:
             self.fed_s = claim.asked_s
-            if claim.asked_s - self._arrived_s > 2 * self.round_trip_s + self._timing.queue_s:
-                self._ramp_until_s = claim.asked_s + RAMP_ROUND_TRIPS * self.round_trip_s
         self.claims[claim.serial] = claim
         self._debt_bytes += claim.left_bytes
 

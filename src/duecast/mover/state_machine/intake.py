@@ -189,6 +189,7 @@ class Intake:
                 inlet.fed_s = now_s
                 inlet.distrust(now_s)
             self._expire(inlet, now_s)
+            self._preempt(inlet, now_s)
             if inlet.wants_ping(now_s):
                 self._send(inlet, inlet.ping(now_s))
             if probe := inlet.probe(slot):
@@ -234,8 +235,12 @@ class Intake:
         claim = Claim(next(self._serials), inlet.neighbour, stock, chunk, now_s, 0.0, offset, size_bytes, offset, lane)
         if overdue and overdue.offset > offset:  # or two slow links could take it from each other for ever
             claim.patience = 2 * overdue.patience
-        claim.due_s = now_s + self._timing.stall_s + claim.patience * inlet.wait_s(lane, claim.left_bytes)
         self._open(inlet, lane)
+        inlet.wake_up(now_s)
+        ample_until_s = max(now_s, inlet.ramp_until_s) + claim.patience * inlet.wait_s(lane, claim.left_bytes)
+        claim.due_s = ample_until_s + self._timing.stall_s
+        if not inlet.picker.is_due and chunk != MANIFEST:
+            claim.yields_s = ample_until_s + inlet.round_trip_s + self._timing.queue_s
         self._claims[picked] = claim
         inlet.add(claim)
         stock.coming |= as_chunks(chunk)
@@ -255,7 +260,7 @@ class Intake:
         return inlet.first_available(fetch, self._stocks.get(fetch.dataset))
 
     def _expire(self, inlet: Inlet, now_s: float) -> None:
-        stalled = now_s - inlet.fed_s > self._timing.stall_s
+        stalled = now_s - max(inlet.fed_s, inlet.ramp_until_s) > self._timing.stall_s
         for claim in inlet.claims.values():
             if not claim.overdue and (stalled or now_s > claim.due_s):
                 claim.overdue = True
@@ -264,6 +269,16 @@ class Intake:
             if until_s <= now_s:
                 del inlet.shunned[dataset]
                 inlet.picker.wake(dataset, chunks)
+
+    def _preempt(self, inlet: Inlet, now_s: float) -> None:
+        """Work ahead that the sender is slow to read, as from many tiny files, must not hold up a due booking."""
+        ahead = [claim for claim in inlet.claims.values() if claim.yields_s is not None]
+        if not any(claim.yields_s and claim.yields_s < now_s for claim in ahead):
+            return
+        waiting = any(claim.yields_s is None and claim.chunk != MANIFEST for claim in inlet.claims.values())
+        if waiting or inlet.picker.pick(lambda fetch: self._first_available(inlet, fetch), due_only=True):
+            for claim in ahead:
+                self._cancel(claim)
 
     def _follow_rate(self, inlet: Inlet, leader_s: float) -> None:
         rate_bps = rate_at(inlet.pull.rates, leader_s)
