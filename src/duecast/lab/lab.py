@@ -101,11 +101,17 @@ class Lab:
             with suppress(Unavailable):
                 wanted = set(self.daemons.alive() if sites is None else sites)
                 # A new leader takes a site to be up before it has heard from it.
-                up = [site for site in self.client.status().sites if site.up and site.free_bytes is not None]
+                status = self.client.status()
+                up = [site for site in status.sites if site.up and site.free_bytes is not None]
                 heard = {site.name for site in up if not site.movers}
                 heard |= {mover.name for site in up for mover in site.movers if mover.state != "away"}
                 movers = *self.names.sites, *self.names.further_movers
                 down = [name for name in movers if name in wanted and name not in heard]
+                down += [
+                    f"the speed test from {link.source} to {link.target}"
+                    for link in status.links
+                    if link.shown_bps == 0 and link.declared_bps and {link.source, link.target} <= wanted
+                ]
                 if not down:
                     return
                 waiting_for = ", ".join(down[:8])

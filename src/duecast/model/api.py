@@ -214,6 +214,10 @@ class LinkView(Struct, frozen=True):
     """At least one end obeys the declared rate."""
     load: float
     """The share of the declared rate that the orders use in this slot."""
+    shown_bps: int | None = None
+    """The most that it has carried in a speed test, beyond which nothing is promised. None if it is not tested."""
+    receiver_busy: bool = False
+    """It fell short in its last speed test, and the receiving mover could hardly have taken more."""
 
 
 class Status(Struct, frozen=True):

@@ -28,6 +28,8 @@ MOST_TROUBLES = 10
 Rates: TypeAlias = tuple[tuple[float, int], ...]
 """A link's declared rate over time, as (since_s, rate_bps) steps in order. The first step is in force already."""
 CLOSED: Rates = ((0.0, 0),)
+FAST_BPS = 200_000_000
+"""A link of this rate or more has processes of its own, and must pass a speed test before it is promised."""
 
 
 def rate_at(rates: Rates, time_s: float) -> int:
@@ -65,6 +67,8 @@ class Pull(Struct, frozen=True):
     fetches: tuple[Fetch, ...]
     shards: Annotated[bytes, Meta(max_length=SHARD_SET_BYTES)] | None = None
     """If the site has several movers, this one takes only the chunks in these shards. A little-endian set."""
+    speed_test: int = 0
+    """If not zero, find out how much of its rate the link can carry, and report that under this number."""
 
     def owned(self, dataset: str) -> Chunks:
         return -1 if self.shards is None else chunks_in(int.from_bytes(self.shards, "little"), dataset)
@@ -152,6 +156,14 @@ class Job(NamedTuple):
     done_bytes: Count = 0
 
 
+class SpeedTestResult(Struct, frozen=True, array_like=True):
+    number: Count
+    share: Annotated[float, Meta(ge=0, le=1)]
+    """Of the rate in the orders."""
+    receiver_busy: bool = False
+    """The receiving mover could hardly have taken more."""
+
+
 class Inventory(Struct, frozen=True):
     """A mover's report, and its heartbeat."""
 
@@ -191,6 +203,8 @@ class Inventory(Struct, frozen=True):
     pauses: Count = 0
     """How often it has stood still since its start, long enough for the leader to have given its work to others."""
     received_bytes: Count = 0
+    speed_tests: dict[str, SpeedTestResult] | None = None
+    """By neighbour, those that the orders ask for and that have ended. None from a mover that runs none."""
     store: Annotated[str, Meta(max_length=64)] = ""
     """Names the store that it shares with the site's other movers. One that has mounted another is given no work."""
     stalled: bool = False

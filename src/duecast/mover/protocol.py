@@ -22,8 +22,8 @@ from duecast.model.orders import ChunkNumber, Count
 
 MANIFEST = -1
 """The manifest is asked for like a chunk, under this number."""
-FILLER = 2**64 - 1
-"""The serial of the frames of a probe."""
+TEST_LOAD, FILLER = 2**64 - 2, 2**64 - 1
+"""The serials of the frames of a speed test, and of a probe."""
 MAX_ASKS = 1024
 MAX_WATCHED = 1 << 16
 MAX_MESSAGE_BYTES = 10 << 20
@@ -99,6 +99,12 @@ class Probe(_Message, frozen=True):
     rate_bps: Count
 
 
+class Fill(_Message, frozen=True):
+    """For a speed test: use all of the link's rate for this long."""
+
+    duration_s: Annotated[float, Meta(ge=0, le=300)]
+
+
 class Ping(_Message, frozen=True):
     sent_s: Moment
 
@@ -130,7 +136,7 @@ class Refusal(_Message, frozen=True):
     serial: Count
 
 
-ToSender: TypeAlias = Watch | Pace | Ask | Cancel | Probe | Ping
+ToSender: TypeAlias = Watch | Pace | Ask | Cancel | Probe | Fill | Ping
 ToReceiver: TypeAlias = Have | Refusal | Pong
 
 encode = msgspec.msgpack.Encoder().encode

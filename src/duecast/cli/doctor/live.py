@@ -16,7 +16,7 @@ from duecast.client import AsyncClient
 from duecast.config import Cluster, split_address
 from duecast.model.api import Status
 from duecast.model.errors import DuecastError
-from duecast.model.units import as_datetime
+from duecast.model.units import as_datetime, format_rate
 from duecast.net import tls
 
 PATIENCE_S = 3.0
@@ -99,6 +99,24 @@ async def _ask_leader(cluster: Cluster, token: str | None) -> list[Finding]:
         return [Finding("failed", "leader", str(error))]
 
 
+def _judge_speeds(status: Status) -> list[Finding]:
+    tested = [link for link in status.links if link.shown_bps is not None]
+    findings = []
+    if new := [f"{link.source} to {link.target}" for link in tested if not link.shown_bps]:
+        detail = f"not offered until a speed test has ended, for which both ends must be up: {words.some(new)}"
+        findings.append(Finding("warning", "links", detail))
+    for link in (link for link in tested if link.shown_bps and link.shown_bps < link.nominal_bps):
+        rates = f"is declared at {format_rate(link.nominal_bps)}, and has shown {format_rate(link.shown_bps or 0)}"
+        remedy = (
+            f"{link.target}'s mover is the limit: give it more cores, a faster store or further machines"
+            if link.receiver_busy
+            else f"the path or {link.source}'s mover is the limit: look for packet loss, a rate limit or busy cores there"
+        )
+        detail = f"{link.source} to {link.target} {rates}; {remedy}, or lower the link's rate in the cluster file"
+        findings.append(Finding("warning", "links", detail))
+    return or_else(findings, "links", f"{len(tested)} have shown their declared rate") if tested else []
+
+
 def judge_status(cluster: Cluster, status: Status, own_offset_s: float) -> list[Finding]:
     findings = [Finding("ok", "leader", f"{status.leader} leads, and knows this token")]
     if down := [site.name for site in status.sites if not site.up]:
@@ -107,6 +125,7 @@ def judge_status(cluster: Cluster, status: Status, own_offset_s: float) -> list[
         findings.append(Finding("ok", "sites", f"all {len(status.sites)} report to the leader"))
     if away := [mover.name for site in status.sites for mover in site.movers if mover.state == "away"]:
         findings.append(Finding("warning", "sites", f"not at work with their site's other movers: {words.some(away)}"))
+    findings += _judge_speeds(status)
     offsets_s = {"this machine": own_offset_s} | {site.name: site.clock_offset_s or 0.0 for site in status.sites}
     off = [f"{name} ({offset_s:+.0f} s)" for name, offset_s in offsets_s.items() if abs(offset_s) > CLOCK_TOLERANCE_S]
     troubles = [Finding("warning", "clocks", f"off the cluster's clock: {words.some(off)}")] if off else []

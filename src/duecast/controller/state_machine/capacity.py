@@ -1,14 +1,18 @@
-"""Each link's declared rate over time: the lowest of what was planned, what has failed, and what movers measured."""
+"""Each link's rate over time: the lowest of what was planned, what has failed, and what its movers have measured.
+
+They measure in two ways. A *speed test* says how much a fast link has ever shown that it can carry, with the movers at
+its ends. Nothing more is promised, and a new link has shown nothing. A *loss* is a later fall, which is a failure.
+"""
 
 import math
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 
 from msgspec import Struct
 from msgspec.structs import replace
 
 from duecast.controller.state_machine.records import Changes, Outbox, deleted_in, saved_in
 from duecast.model.causes import ClusterFileChanged, LinkFailed, Loss
-from duecast.model.orders import Rates, rate_at
+from duecast.model.orders import FAST_BPS, Rates, SpeedTestResult, rate_at
 from duecast.model.units import format_rate
 from duecast.planner.state import Planner
 
@@ -16,6 +20,10 @@ DAY_S = 86400
 SURE_LOSS = 0.85
 """A measurement below this share of the declared rate lowers it. The default reserve absorbs anything less."""
 SURE_GAIN = 1.1
+PASSED = 0.93
+"""A speed test that shows this share of a link's rate has shown all of it. Of a lower result, this share is relied on."""
+MAX_RETEST_DOUBLINGS = 8
+"""A link that falls short is tested again after one slot, then after two, and so on."""
 
 
 class Declaration(Struct, frozen=True):
@@ -35,6 +43,20 @@ class Declaration(Struct, frozen=True):
         return (span for span in spans if span[1] > start_s and span[0] <= end_s)
 
 
+class Tested(Struct, frozen=True):
+    """What the speed tests of a link have shown."""
+
+    shown_bps: int | None = None
+    """The most. None if it is not held to any, being slow, or having had promises before its first test."""
+    number: int = 0
+    """Of the latest."""
+    running_bps: int = 0
+    """If that has not ended, the rate at which it began. Until then, movers may go beyond `shown_bps`."""
+    shortfalls: int = 0
+    again_s: float = 0.0
+    receiver_busy: bool = False
+
+
 class LinkRecord(Struct, frozen=True):
     """For one direction. Within each list, a later declaration overrides the earlier ones."""
 
@@ -43,6 +65,15 @@ class LinkRecord(Struct, frozen=True):
     measured_bps: int | None = None
     measured_s: float = 0.0
     """When that measurement was made."""
+    tested: Tested = Tested()
+
+    @property
+    def without_failures(self) -> "LinkRecord":
+        return LinkRecord(self.planned, tested=self.tested)
+
+    @property
+    def for_movers(self) -> "LinkRecord":
+        return replace(self, tested=Tested()) if self.tested.running_bps else self
 
     def with_declaration(self, new: Declaration, nominal_bps: int, now_s: float, *, failure: bool) -> "LinkRecord":
         def added(earlier: tuple[Declaration, ...], one: Declaration) -> tuple[Declaration, ...]:
@@ -51,11 +82,16 @@ class LinkRecord(Struct, frozen=True):
             return (*(old for old in earlier if old != one and any(old.spans(now_s, now_s + 10**9))), one)
 
         if failure:
-            return replace(self if new.start_s > now_s else LinkRecord(self.planned), failed=added(self.failed, new))
+            return replace(self if new.start_s > now_s else self.without_failures, failed=added(self.failed, new))
         rate_bps = nominal_bps if new.rate_bps is None else new.rate_bps
         # Only a lasting raise says that it has been mended. Maintenance that begins during a failure does not.
-        if new.start_s <= now_s and new.end_s is None and rate_bps > self.rate_bps(nominal_bps, now_s):
-            return LinkRecord(added(self.planned, new), added(self.failed, replace(new, rate_bps=None)))
+        if (
+            new.start_s <= now_s
+            and new.end_s is None
+            and rate_bps > replace(self, tested=Tested()).rate_bps(nominal_bps, now_s)
+        ):
+            failed = added(self.failed, replace(new, rate_bps=None))
+            return LinkRecord(added(self.planned, new), failed, tested=replace(self.tested, again_s=0.0))
         return replace(self, planned=added(self.planned, new))
 
     def rate_bps(self, nominal_bps: int, now_s: float) -> int:
@@ -70,8 +106,9 @@ class LinkRecord(Struct, frozen=True):
         steps: list[tuple[float, int]] = []
         for time_s in [now_s, *sorted(edges)]:
             latest = (next((bps for start, end, bps in layer[::-1] if start <= time_s < end), None) for layer in layers)
-            rate_bps = min([nominal_bps, *(bps for bps in latest if bps is not None)])
-            rate_bps = rate_bps if self.measured_bps is None else min(rate_bps, self.measured_bps)
+            rate_bps = min(
+                bps for bps in (nominal_bps, *latest, self.measured_bps, self.tested.shown_bps) if bps is not None
+            )
             if not steps or rate_bps != steps[-1][1]:
                 steps.append((time_s if steps else 0.0, rate_bps))
         return tuple(steps)
@@ -93,7 +130,10 @@ def put_in_force(planner: Planner, link: int, record: LinkRecord, now_s: float) 
     """Gives the timetable the link's rates, and returns them as movers are told them."""
     settings, backbone = planner.settings, planner.backbone
     until_s = now_s + (settings.horizon_slots + 2) * settings.slot_s
-    declared = rates = record.rates(backbone.nominal_bps[link], now_s, until_s)
+    rates = record.rates(backbone.nominal_bps[link], now_s, until_s)
+    declared = (
+        record.for_movers.rates(backbone.nominal_bps[link], now_s, until_s) if record.tested.running_bps else rates
+    )
     if not planner.down.isdisjoint((backbone.tails[link], backbone.heads[link])):
         # A site that is down may be back in a slot. Until that is too late, its promises keep their bookings.
         back_s = (planner.now_round + settings.rounds + 1) * settings.round_s
@@ -153,7 +193,9 @@ class Capacity:
         """The rate that the link would have, but for a measurement."""
         if link not in self._records:
             return self._backbone.nominal_bps[link]
-        return replace(self._records[link], measured_bps=None).rate_bps(self._backbone.nominal_bps[link], now_s)
+        return replace(self._records[link].for_movers, measured_bps=None).rate_bps(
+            self._backbone.nominal_bps[link], now_s
+        )
 
     def is_impaired(self, link: int) -> bool:
         """By a fault: it has failed, has been measured lower, or has an end that is down."""
@@ -173,7 +215,7 @@ class Capacity:
             return None
         for at_s in (max(self._planner.now_s, edge * settings.round_s) for edge in (round_, round_ + 1)):
             rate_bps = record.rate_bps(nominal_bps, at_s)
-            if rate_bps < LinkRecord(record.planned).rate_bps(nominal_bps, at_s):
+            if rate_bps < record.without_failures.rate_bps(nominal_bps, at_s):
                 measured = rate_bps == record.measured_bps
                 declared_s = max((each.start_s for each in record.failed if each.start_s <= at_s), default=at_s)
                 failure = LinkFailed(self._backbone.ends[link], rate_bps, measured)
@@ -230,6 +272,47 @@ class Capacity:
         news = {link: bps for link, bps in links.items() if link is not None and self._is_news(link, now_s)}
         return [link for link, bps in news.items() if self._measure(link, bps, now_s)]
 
+    def speed_test(self, link: int) -> int:
+        """The number of the one that its movers are to run, or zero."""
+        tested = self.record(link).tested
+        return tested.number if tested.running_bps else 0
+
+    def follow_speed_tests(self, link: int, results: Iterable[SpeedTestResult], now_s: float) -> bool:
+        """Call with each report of a receiving mover that can run them. Returns whether one has begun or ended."""
+        record, nominal_bps = self.record(link), self._backbone.nominal_bps[link]
+        tested = record.tested
+        if nominal_bps < FAST_BPS or (not tested.running_bps and (tested.shown_bps or 0) >= nominal_bps):
+            return False
+        rate_bps = replace(record, tested=Tested()).rate_bps(nominal_bps, now_s)
+        if tested.running_bps:
+            if not (ended := [result for result in results if result.number == tested.number]):
+                return False
+            tested = self._conclude(link, min(ended, key=lambda result: result.share), rate_bps, now_s)
+        elif now_s >= tested.again_s and rate_bps > (tested.shown_bps or 0):
+            is_new = not tested.number and not self._planner.timetable.booked[link].any()
+            # The number comes from the clock, so that no result can outlast a ledger that was lost.
+            number = max(tested.number + 1, int(now_s))
+            tested = replace(tested, shown_bps=0 if is_new else tested.shown_bps, number=number, running_bps=rate_bps)
+        else:
+            return False
+        self.keep(link, replace(record, tested=tested), now_s)
+        return True
+
+    def _conclude(self, link: int, result: SpeedTestResult, rate_bps: int, now_s: float) -> Tested:
+        tested = self.record(link).tested
+        rate_bps, passed = min(rate_bps, tested.running_bps), result.share >= PASSED
+        shown_bps = max(tested.shown_bps or 0, rate_bps if passed else int(rate_bps * result.share * PASSED))
+        if passed:
+            return Tested(shown_bps, tested.number)
+        if shown_bps != tested.shown_bps:
+            detail = (
+                f"link {self._backbone.describe(link)} has shown {format_rate(shown_bps)} of {format_rate(rate_bps)}"
+            )
+            ends = self._backbone.ends[link]
+            self._outbox.tell(now_s, "capacity_measured", f"{detail}, and no more is promised", link=ends)
+        again_s = now_s + self._planner.settings.slot_s * 2 ** min(tested.shortfalls, MAX_RETEST_DOUBLINGS)
+        return Tested(shown_bps, tested.number, 0, tested.shortfalls + 1, again_s, result.receiver_busy)
+
     def _is_news(self, link: int, now_s: float) -> bool:
         """A true loss is reported again and again, so none is missed."""
         sender, receiver = self._backbone.tails[link], self._backbone.heads[link]
@@ -238,6 +321,8 @@ class Capacity:
 
     def _measure(self, link: int, measured_bps: int | None, now_s: float) -> bool:
         rate_bps, full_bps = rate_at(self.rates[link], now_s), self.probe_bps(link, now_s)
+        if (tested := self.record(link).tested).running_bps and tested.shown_bps:  # more is only being tried
+            rate_bps, full_bps = min(rate_bps, tested.shown_bps), min(full_bps, tested.shown_bps)
         if measured_bps is None or measured_bps >= SURE_LOSS * full_bps:
             measured_bps = None
         elif SURE_LOSS * rate_bps <= measured_bps <= SURE_GAIN * rate_bps:

@@ -260,7 +260,15 @@ class Core:
             self._take(site, inventory, self._pairs.measurements(site, inventory, now_s), now_s)
         else:
             return False
+        if inventory.speed_tests is not None and not inventory.standby:
+            self._follow_speed_tests(site, inventory, now_s)
         return True
+
+    def _follow_speed_tests(self, site: int, inventory: Inventory, now_s: float) -> None:
+        for link in self.planner.backbone.links_into[site]:
+            if self._capacity.follow_speed_tests(link, self._pairs.speed_tests(link, inventory), now_s):
+                self._links.changed([link], now_s)
+                self._replanner.note_fault()
 
     def _take_sum(self, site: int, inventory: Inventory, now_s: float) -> None:
         """Takes what a site's several movers have reported, now that one of them has sent this."""

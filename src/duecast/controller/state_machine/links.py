@@ -52,7 +52,7 @@ class Links:
         return any(wait and wait.alarm_s < float("inf") for wait in waits)
 
     def view(self, link: int, now_s: float) -> LinkView:
-        fill = self._orders.fill
+        fill, tested = self._orders.fill, self._capacity.record(link).tested
         used_bytes, idle_bytes = (fill.used_bytes[link], fill.idle_bytes[link]) if fill.used_bytes else (0, 0)
         return LinkView(
             *self._backbone.ends[link],
@@ -61,4 +61,6 @@ class Links:
             measured=self._capacity.record(link).measured_bps is not None,
             confirmed=link not in self._unconfirmed,
             load=round(used_bytes / max(1, used_bytes + idle_bytes), 3),
+            shown_bps=tested.shown_bps,
+            receiver_busy=tested.receiver_busy,
         )

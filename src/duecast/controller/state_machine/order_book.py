@@ -181,7 +181,8 @@ class OrderBook:
             neighbour, fetches = backbone.ends[link][0], self.fetches_on(link)
             if barred:
                 fetches = tuple(fetch for fetch in fetches if fetch.dataset not in barred)
-            pulls.append(Pull(neighbour, rates[link], self._capacity.probe_bps(link, now_s), fetches))
+            probe_bps, speed_test = self._capacity.probe_bps(link, now_s), self._capacity.speed_test(link)
+            pulls.append(Pull(neighbour, rates[link], probe_bps, fetches, speed_test=speed_test))
             back = backbone.reverse(link)
             self._granted[back] = {fetch.dataset for fetch in self.fetches_on(back)}
             serves[neighbour], readers[neighbour] = rates[back], tuple(sorted(self._granted[back]))

@@ -25,7 +25,7 @@ from duecast.controller.state_machine.records import Changes, Outbox, saved_in
 from duecast.controller.state_machine.rosters import Roster, Rosters, Stamp
 from duecast.controller.state_machine.sites import Sites
 from duecast.model.chunks import Chunks, lowest, runs, span
-from duecast.model.orders import CLOSED, Duty, Fetch, Inventory, Orders, Pull, Rates, rate_at
+from duecast.model.orders import CLOSED, Duty, Fetch, Inventory, Orders, Pull, Rates, SpeedTestResult, rate_at
 from duecast.model.shards import SHARD_SET_BYTES, SHARDS, Shards, assign_shards, chunks_in
 from duecast.planner.state import Planner
 
@@ -243,6 +243,11 @@ class Pairs:
                     measured_bps[self._backbone.names[neighbour]] = link_bps
         return measured_bps
 
+    def speed_tests(self, link: int, inventory: Inventory) -> list[SpeedTestResult]:
+        """All pairs are tested at once, each at its part of the rate. So any one stands for the link."""
+        results = inventory.speed_tests or {}
+        return [results[sender] for sender in self._listed(self._backbone.tails[link]) if sender in results]
+
     def _whole_bps(self, link: int, pair: Pair, rate_bps: int, obeying: Stamp, now_s: float) -> int | None:
         """None if the measurement says nothing about the link. Every pair has its part of each round to carry."""
         split = self._splits[link]
@@ -332,7 +337,8 @@ class Pairs:
                 )
             for peer in self._listed(self._backbone.tails[link]):
                 if part := inward.part((peer, mover)):
-                    pulls.append(Pull(peer, _scaled(pull.rates, part), int(pull.probe_bps * part), fetches, shards))
+                    rates, probe_bps = _scaled(pull.rates, part), int(pull.probe_bps * part)
+                    pulls.append(Pull(peer, rates, probe_bps, fetches, shards, pull.speed_test))
                 else:
                     pulls.append(Pull(peer, CLOSED, 0, ()))
                 rates = orders.serves[pull.neighbour]

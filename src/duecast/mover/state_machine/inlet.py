@@ -5,11 +5,12 @@ from collections import deque
 from dataclasses import dataclass
 
 from duecast.model.chunks import Chunks
-from duecast.model.orders import Fetch, Pull
+from duecast.model.orders import FAST_BPS, Fetch, Pull, SpeedTestResult
 from duecast.model.settings import Settings
-from duecast.mover.protocol import MANIFEST, MAX_ASKS, MAX_STREAMS, Ping, Pong, Probe, lanes_for
+from duecast.mover.protocol import MANIFEST, MAX_ASKS, MAX_STREAMS, Fill, Ping, Pong, Probe, lanes_for
 from duecast.mover.state_machine.meter import Meter, burst_bps
 from duecast.mover.state_machine.picker import Picker
+from duecast.mover.state_machine.speed_test import SpeedTest
 from duecast.mover.state_machine.stock import Claim, Stock
 from duecast.mover.state_machine.timing import Timing
 
@@ -31,8 +32,6 @@ RAMP_ROUND_TRIPS = 12
 """TCP's slow start takes this long to reach STREAM_BYTES, also after a pause. Until then a link shows nothing."""
 MIN_ASKS = 64
 """A link may always have this many under way, however small they are."""
-FAST_BPS = 200_000_000
-"""From this rate on, a link's lanes are processes. Half a chunk is then not worth handing from one to another."""
 
 
 @dataclass(slots=True)
@@ -42,6 +41,7 @@ class Lane:
     """When its worker last reported. One that waits for the network says so every tick."""
     owed: tuple[int, float] | None = None
     """How many frames the neighbour has said that it has sent, and when it first said so."""
+    busy_share: float = 0.0
     wedged: bool = False
     """Those frames do not come, though messages do."""
 
@@ -49,6 +49,8 @@ class Lane:
 class Inlet:
     def __init__(self, neighbour: str, nominal_bps: int, settings: Settings, timing: Timing, now_s: float) -> None:
         self._nominal_bps, self.is_fast = nominal_bps, nominal_bps >= FAST_BPS
+        """A fast link's lanes are processes, and half a chunk is not worth handing from one to another."""
+        self.tested = SpeedTestResult(0, 0.0)
         self.max_lanes = 1
         """How many cores the mover has."""
         self.neighbour, self._settings, self._timing = neighbour, settings, timing
@@ -69,6 +71,7 @@ class Inlet:
         self.lanes: dict[int, Lane] = {}
         """Each is opened when it is first needed."""
         self._arrived_s = -math.inf
+        self.speed_test: SpeedTest | None = None
         self.watched: set[str] = set()
         self.offered: dict[str, Chunks] = {}
         self.shunned: dict[str, tuple[Chunks, float]] = {}
@@ -156,17 +159,41 @@ class Inlet:
 
     def piece(self, size_bytes: int, sent_s: float, arrived_s: float, *, held_up: bool) -> None:
         self.slot_bytes += size_bytes
-        self._arrived_s = arrived_s
+        self.count_for_test(size_bytes, arrived_s)
         if arrived_s < self.ramp_until_s:
             self.meter.distrust(arrived_s)
         # On many streams pieces overlap, and wait for each other's lost packets. That is no queue, unless it is longer.
         slack_s = self.round_trip_s + 2 * self._timing.piece_s if self.is_striped and not held_up else 0.0
         self.meter.piece(size_bytes, sent_s, arrived_s, slack_s)
 
+    def count_for_test(self, size_bytes: int, arrived_s: float) -> None:
+        self._arrived_s = arrived_s
+        if self.speed_test:
+            self.speed_test.count(size_bytes, arrived_s)
+
+    @property
+    def owes_test(self) -> bool:
+        return self.pull.speed_test not in (0, self.tested.number) and self.rate_bps > 0
+
+    def follow_test(self, now_s: float) -> Fill | None:
+        """Call every tick while it owes a speed test, and its lanes are open."""
+        test = self.speed_test
+        if test and (test.number, test.bytes_per_s) == (self.pull.speed_test, self.bytes_per_s):
+            if now_s > test.until_s + self._timing.tick_s:
+                busy_share = sum(lane.busy_share for lane in self.lanes.values()) / len(self.lanes)
+                self.speed_test = None
+                if test.share:
+                    self.tested = SpeedTestResult(test.number, test.share, busy_share > BUSY_SHARE)
+                self.lanes[0].wedged = not test.share
+            return None
+        self.ramp_until_s = now_s + RAMP_ROUND_TRIPS * self.round_trip_s
+        self.speed_test = SpeedTest.after(self.ramp_until_s, self.round_trip_s, self.pull.speed_test, self.bytes_per_s)
+        return Fill(self.speed_test.until_s - now_s + 2 * self._timing.tick_s)
+
     def listening(self, number: int, frames: int, quiet_s: float, busy_share: float, now_s: float) -> None:
         """A lane has had so many frames, and nothing at all for `quiet_s`."""
         lane = self.lanes[number]
-        lane.told_s = now_s
+        lane.told_s, lane.busy_share = now_s, (lane.busy_share + busy_share) / 2
         if lane.owed and frames >= lane.owed[0]:
             lane.owed = None
         lane.wedged = lane.owed is not None and min(quiet_s, now_s - lane.owed[1]) > self._settings.silence_s
@@ -184,7 +211,11 @@ class Inlet:
 
     def wake_up(self, now_s: float) -> None:
         """Call before each ask. Streams that have been idle start slowly."""
-        if self.is_striped and not self.claims and now_s - self._arrived_s > 2 * self.round_trip_s + self._timing.queue_s:
+        if (
+            self.is_striped
+            and not self.claims
+            and now_s - self._arrived_s > 2 * self.round_trip_s + self._timing.queue_s
+        ):
             self.ramp_until_s = now_s + RAMP_ROUND_TRIPS * self.round_trip_s
 
     def add(self, claim: Claim) -> None:

@@ -6,6 +6,7 @@ this mover slept through: nobody knows when the pieces in its socket came, so it
 """
 
 import itertools
+import math
 
 from duecast.dataset.manifest import MAX_MANIFEST_BYTES, ROW
 from duecast.model.chunks import Chunks, from_runs
@@ -192,9 +193,10 @@ class Intake:
             self._preempt(inlet, now_s)
             if inlet.wants_ping(now_s):
                 self._send(inlet, inlet.ping(now_s))
+            if inlet.owes_test and inlet.round_trip_s and self._open_all(inlet) and (fill := inlet.follow_test(now_s)):
+                self._send(inlet, fill)
             if probe := inlet.probe(slot):
-                for lane in range(inlet.width):
-                    self._open(inlet, lane)
+                self._open_all(inlet)
                 self._send(inlet, probe)
             silent = inlet.silent_s(now_s) > self._settings.silence_s or inlet.is_clogged(now_s)
             if silent or (inlet.needed and inlet.look_into_slowness(now_s)):
@@ -246,6 +248,12 @@ class Intake:
         stock.coming |= as_chunks(chunk)
         self._send(inlet, Ask(claim.serial, picked[0], chunk, offset, lane))
         return True
+
+    def _open_all(self, inlet: Inlet) -> bool:
+        """Returns whether they are ready."""
+        for lane in range(inlet.width):
+            self._open(inlet, lane)
+        return all(lane.told_s < math.inf for lane in inlet.lanes.values())
 
     def _open(self, inlet: Inlet, lane: int) -> None:
         if lane not in inlet.lanes:

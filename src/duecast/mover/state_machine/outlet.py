@@ -16,7 +16,21 @@ from typing import NamedTuple, TypeAlias
 from duecast.model.chunks import MAX_CHUNKS, Chunks, runs
 from duecast.model.errors import Invalid
 from duecast.mover import protocol
-from duecast.mover.protocol import FILLER, Ask, Cancel, Have, Pace, Ping, Pong, Probe, Refusal, ToReceiver, Watch
+from duecast.mover.protocol import (
+    FILLER,
+    TEST_LOAD,
+    Ask,
+    Cancel,
+    Fill,
+    Have,
+    Pace,
+    Ping,
+    Pong,
+    Probe,
+    Refusal,
+    ToReceiver,
+    Watch,
+)
 from duecast.mover.state_machine.pacer import Pacer, catch_up_s
 from duecast.mover.state_machine.packets import Packets
 from duecast.mover.state_machine.state import MoverCore
@@ -94,6 +108,7 @@ class Outlet:
         self._lane_of: dict[int, _Lane] = {}  # for each ask that has not been granted in full
         self._turns: deque[_Lane | None] = deque([None])  # None is the turn to save up for a probe
         self._probe: _Probe | None = None
+        self._filling_s = (0.0, -math.inf)  # from when until when
         self._out: list[Step] = []
         self.wake_s = math.inf
 
@@ -119,6 +134,8 @@ class Outlet:
                 pieces = max(PROBE_PIECES, math.ceil(burst_bytes / MAX_PIECE_BYTES))
                 self._probe = _Probe(pieces, max(1, int(burst_bytes / pieces)))
                 self._save_afresh(self._probe, now_s)
+            case Fill(duration_s):
+                self._filling_s = now_s, now_s + duration_s
             case Ping(sent_s):
                 frames = {number: lane.frames for number, lane in self._lanes.items()}
                 self._out.append(Pong(sent_s, now_s, self._core.intake.lag_s, frames))
@@ -202,6 +219,10 @@ class Outlet:
             lane, wait_s = self._turns[0], None
             if lane and lane.packets and lane.answers and lane.grants < MAX_GRANTS:
                 wait_s = self._answer(lane, lane.packets, now_s)
+            elif lane and lane.packets and now_s < self._filling_s[1] and lane.grants < MAX_GRANTS:
+                size_bytes, wait_s = self._pay(MAX_PIECE_BYTES, lane.packets, self._filling_s[0], now_s)
+                if not wait_s:
+                    self._grant(lane, Grant(lane.number, TEST_LOAD, size_bytes, False, now_s))
             elif probe and not lane and probe.saving_since_s <= now_s and self._open_lanes():
                 wait_s = self._save_up(probe, now_s)
             elif probe and not lane:

@@ -343,6 +343,9 @@ class MoverCore:
         mover, received_bytes = "" if self.mover == self.site else self.mover, self.intake.received_bytes
         inventory = replace(inventory, mover=mover, pauses=self._pauses, received_bytes=received_bytes)
         inventory = replace(inventory, store=self.store, stalled=self.stalled)
+        if fast := [inlet for inlet in self.intake.inlets.values() if inlet.is_fast]:
+            tested = {each.neighbour: each.tested for each in fast if 0 < each.tested.number == each.pull.speed_test}
+            inventory = replace(inventory, speed_tests=tested)
         return replace(inventory, failures=self._troubles.failures(now_s - self.settings.slot_s))
 
     def _measurements(self, now_s: float) -> dict[str, int]:

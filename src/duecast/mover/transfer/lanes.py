@@ -7,6 +7,7 @@ that is all the memory that a lane needs. A worker blocks on the store, but neve
 """
 
 import math
+import os
 import select
 import socket
 import ssl
@@ -14,16 +15,19 @@ import struct
 import time
 from collections import deque
 from collections.abc import Iterator
-from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack
+from concurrent.futures import Future, ThreadPoolExecutor
+from contextlib import ExitStack, suppress
 from dataclasses import dataclass
 from functools import lru_cache
 from pathlib import Path
+from tempfile import TemporaryFile
 from threading import Semaphore
-from typing import Any, NamedTuple, TypeAlias
+from typing import IO, Any, NamedTuple, TypeAlias
+
+from blake3 import blake3
 
 from duecast.model.errors import Invalid
-from duecast.mover.protocol import FILLER, FRAME_HEADER, MAX_FRAME_BYTES, Ask, Frame
+from duecast.mover.protocol import FRAME_HEADER, MAX_FRAME_BYTES, TEST_LOAD, Ask, Frame
 from duecast.mover.state_machine.outlet import Drop, Grant
 from duecast.mover.state_machine.packets import Packets
 from duecast.mover.storage.interface import Damaged, Sink, Source
@@ -33,6 +37,7 @@ from duecast.net import tls
 
 MAX_COMMITS = 256
 """With this many chunks waiting to be synced, a lane is not read until the disk has caught up."""
+SCRATCH_BYTES = 16 << 20
 _HEADER_BYTES = FRAME_HEADER.size
 _NOT_NOW = ssl.SSLWantReadError, ssl.SSLWantWriteError
 
@@ -46,6 +51,7 @@ class Terms(NamedTuple):
     """A site."""
     tick_s: float
     silence_s: float
+    store: Path
 
 
 # What a sending lane is told besides Grant and Drop, and what it tells.
@@ -315,8 +321,9 @@ class SendingLane(_Lane):
             self._write(self._free.popleft())
 
     def _fill(self, serial: int, room: memoryview, last: bool) -> bool:
-        if serial == FILLER:
+        if serial >= TEST_LOAD:
             room[:] = bytes(len(room))  # not what the buffer last held
+            blake3(room).digest()
             return True
         if (reader := self._readers.pop(serial, None)) is None:
             return False
@@ -369,6 +376,35 @@ def _read(source: Source, offset: int) -> Iterator[bytes | memoryview]:
     yield from source.read(offset)
 
 
+class _Scratch:
+    """Takes the load of a speed test at the cost of a chunk, in files that have no name. A failure is left to chunks."""
+
+    def __init__(self, folder: Path, committer: ThreadPoolExecutor) -> None:
+        self._folder, self._committer = folder, committer
+        self.file: IO[bytes] | None = None
+        self._syncing: Future[None] | None = None
+
+    def write(self, data: memoryview) -> None:
+        blake3(data).digest()
+        with suppress(OSError):
+            file = self.file = self.file or TemporaryFile(dir=self._folder, buffering=0)  # noqa: SIM115
+            file.write(data)
+            if file.tell() >= SCRATCH_BYTES:
+                if self._syncing:
+                    self._syncing.result()
+                self.file, self._syncing = None, self._committer.submit(self._sync, file)
+
+    def _sync(self, file: IO[bytes]) -> None:
+        with suppress(OSError), file:
+            os.fdatasync(file)
+
+    def close(self) -> None:
+        if file := self.file:
+            self.file = None
+            with suppress(OSError):
+                file.close()
+
+
 class ReceivingLane(_Lane):
     _sending = False
 
@@ -390,12 +426,14 @@ class ReceivingLane(_Lane):
     def _run(self) -> None:
         self._room = Semaphore(MAX_COMMITS)
         self._committer = ThreadPoolExecutor(1, "commit")
+        self._scratch = _Scratch(self._terms.store, self._committer)
         try:
             self._listen()
         finally:
             for stream in self._streams.values():
                 stream.socket.close()
             self._committer.shutdown()  # or a chunk that is being synced would have to cross its link again
+            self._scratch.close()
 
     def _listen(self) -> None:
         tick_s = self._terms.tick_s
@@ -419,10 +457,13 @@ class ReceivingLane(_Lane):
                 sent_bytes = sum(stream.wire.take_sent_bytes() for stream in self._streams.values())
                 self._channel.send(Listening(self._frames, now_s - heard_s, busy_share, sent_bytes))
                 told_s, waited_s = now_s, 0.0
+            if not ready and now_s - heard_s > tick_s:
+                self._scratch.close()
+            is_active = self._expected or self._scratch.file
             has_next = self._frames % 2**32 in self._whole
             if len(self._whole) == len(self._streams) and not has_next:
                 raise Invalid("frame", "is out of order")
-            ready = self._wait(0.0 if has_next else told_s + tick_s - now_s if self._expected else None)
+            ready = self._wait(0.0 if has_next else told_s + tick_s - now_s if is_active else None)
             waited_s += time.monotonic() - now_s
 
     def _begin_frame(self, stream: _Stream) -> None:
@@ -458,12 +499,14 @@ class ReceivingLane(_Lane):
         assert frame
         self._frames += 1
         self._take_messages()
-        while frame.serial != FILLER and frame.serial > self._latest_serial:  # the frame has overtaken its Expect
+        while self._latest_serial < frame.serial < TEST_LOAD:  # the frame has overtaken its Expect
             (poll := select.poll()).register(self._channel, select.POLLIN)
             if not poll.poll(1000 * self._terms.silence_s):
                 raise Invalid("frame", "was not asked for")
             self._take_messages()
-        if expected := self._expected.get(frame.serial):
+        if frame.serial == TEST_LOAD:
+            self._scratch.write(stream.buffer[: frame.size_bytes])
+        elif expected := self._expected.get(frame.serial):
             whole = self._write(expected, stream.buffer[: frame.size_bytes], frame)
         self._piece_bytes = frame.size_bytes + (self._piece_bytes if frame.serial == self._piece_serial else 0)
         self._piece_serial = -1 if frame.ends_piece else frame.serial

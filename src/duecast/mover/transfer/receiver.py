@@ -12,7 +12,18 @@ from aiohttp import ClientError, ClientWebSocketResponse, WSMsgType
 
 from duecast.model.errors import Invalid, ungrouped
 from duecast.mover import protocol
-from duecast.mover.protocol import FILLER, STREAM_MARK, STREAM_PREFACE, Ask, Cancel, Have, Pong, Refusal, ToSender
+from duecast.mover.protocol import (
+    FILLER,
+    STREAM_MARK,
+    STREAM_PREFACE,
+    TEST_LOAD,
+    Ask,
+    Cancel,
+    Have,
+    Pong,
+    Refusal,
+    ToSender,
+)
 from duecast.mover.state_machine.outlet import Drop
 from duecast.mover.storage.keeper import Keeper
 from duecast.mover.transfer.dialer import Dialer, cut
@@ -101,7 +112,7 @@ class Receiver:
         step_s = self._keeper.core.settings.heartbeat_s
         for _ in range(round(IDLE_RETRY_S / step_s)):
             await asyncio.sleep(step_s)
-            if self._inlet.needed:
+            if self._inlet.needed or self._inlet.owes_test:
                 return
 
     async def _use(self, connection: _Connection, messages: ClientWebSocketResponse) -> None:
@@ -193,6 +204,8 @@ class Receiver:
 
     def _take(self, connection: _Connection, lane: int, piece: Arrived, now_s: float) -> None:
         size_bytes, (_, serial, _, _, last, held_up, sent_s), arrived_s = piece
+        if serial == TEST_LOAD:
+            return self._inlet.count_for_test(size_bytes, arrived_s)
         if serial == FILLER:
             return self._intake.filler(self._neighbour, size_bytes, last, now_s, now_s - arrived_s)
         if connection.lane_of.get(serial, lane) != lane:

@@ -12,9 +12,9 @@ from typing import NamedTuple
 
 from aiohttp import WSMsgType, web
 
+from duecast.model.orders import FAST_BPS
 from duecast.mover import protocol
 from duecast.mover.protocol import MANIFEST, MAX_STREAMS, ToReceiver, lanes_for
-from duecast.mover.state_machine.inlet import FAST_BPS
 from duecast.mover.state_machine.outlet import Drop, Grant, Outlet
 from duecast.mover.state_machine.pacer import Pacer
 from duecast.mover.storage.interface import Copy, Damaged, Source
