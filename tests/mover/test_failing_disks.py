@@ -79,11 +79,11 @@ async def test_a_chunk_that_is_garbled_on_its_way_is_never_held(
 ) -> None:
     rig, fill, garbled = idle_rig, lanes._Reader.fill, list[int]()
 
-    def garble(reader: lanes._Reader, room: memoryview, *, last: bool) -> None:
-        fill(reader, room, last=last)
-        if len(room) > 10_000 and not garbled:
-            garbled.append(len(room))
-            room[:] = bytes(len(room))
+    def garble(reader: lanes._Reader, room: memoryview) -> int:
+        if (size_bytes := fill(reader, room)) > 10_000 and not garbled:
+            garbled.append(size_bytes)
+            room[:size_bytes] = bytes(size_bytes)
+        return size_bytes
 
     dataset = await publish(rig, *movers)
     monkeypatch.setattr(lanes._Reader, "fill", garble)

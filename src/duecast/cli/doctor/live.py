@@ -110,7 +110,7 @@ def _judge_speeds(status: Status) -> list[Finding]:
         remedy = (
             f"{link.target}'s mover is the limit: give it more cores, a faster store or further machines"
             if link.receiver_busy
-            else f"the path or {link.source}'s mover is the limit: look for packet loss, a rate limit or busy cores there"
+            else f"the path or {link.source}'s mover is the limit: look for packet loss, a rate limit or busy cores"
         )
         detail = f"{link.source} to {link.target} {rates}; {remedy}, or lower the link's rate in the cluster file"
         findings.append(Finding("warning", "links", detail))

@@ -21,7 +21,7 @@ SURE_LOSS = 0.85
 """A measurement below this share of the declared rate lowers it. The default reserve absorbs anything less."""
 SURE_GAIN = 1.1
 PASSED = 0.93
-"""A speed test that shows this share of a link's rate has shown all of it. Of a lower result, this share is relied on."""
+"""A speed test that shows this share of a link's rate has shown all of it. Of less, this share is relied on."""
 MAX_RETEST_DOUBLINGS = 8
 """A link that falls short is tested again after one slot, then after two, and so on."""
 

@@ -14,7 +14,7 @@ import ssl
 import struct
 import time
 from collections import deque
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import ExitStack, suppress
 from dataclasses import dataclass
@@ -37,6 +37,8 @@ from duecast.net import tls
 
 MAX_COMMITS = 256
 """With this many chunks waiting to be synced, a lane is not read until the disk has caught up."""
+MAX_READS = 4
+"""Under way at once for a lane: of the chunk that it sends, of the next, and of any that were dropped."""
 SCRATCH_BYTES = 16 << 20
 _HEADER_BYTES = FRAME_HEADER.size
 _NOT_NOW = ssl.SSLWantReadError, ssl.SSLWantWriteError
@@ -180,7 +182,9 @@ class _Lane:
 
     def __call__(self, channel: Channel, sockets: list[socket.socket]) -> None:
         self._channel, self._poll = channel, select.poll()
+        self._bell = _Bell()
         self._poll.register(channel, select.POLLIN)
+        self._poll.register(self._bell.descriptor, select.POLLIN)
         try:
             with ExitStack() as stack:
                 for raw in sockets:
@@ -233,7 +237,9 @@ class _Lane:
         """Returns the streams that are ready, and takes any messages."""
         ready = []
         for descriptor, events in self._poll.poll(None if limit_s is None else math.ceil(1000 * limit_s)):
-            if descriptor not in self._streams:
+            if descriptor == self._bell.descriptor:
+                os.eventfd_read(descriptor)
+            elif descriptor not in self._streams:
                 self._take_messages()
             elif events & (select.POLLERR | select.POLLHUP):
                 raise ConnectionResetError("the neighbour hung up")
@@ -253,22 +259,40 @@ class _Lane:
 
 
 class _Reader:
-    """Cuts a source's buffers into frames."""
+    """Cuts a source into frames. A thread reads and hashes one buffer ahead, and rings when it has it."""
 
-    def __init__(self, ask: Ask, buffers: Iterator[bytes | memoryview]) -> None:
-        self.ask, self._buffers, self._rest = ask, buffers, memoryview(b"")
+    def __init__(self, read: Read, threads: ThreadPoolExecutor, ring: Callable[[object], None]) -> None:
+        self.ask, self._threads, self._ring = read.ask, threads, ring
+        self._buffers, self._rest = _read(read.source, read.ask.offset), memoryview(b"")
+        self._read_ahead()
 
-    def fill(self, room: memoryview, *, last: bool) -> None:
-        while room:
-            while not self._rest:
-                if (buffer := next(self._buffers, None)) is None:
-                    raise Damaged("it is shorter than it should be")
-                self._rest = memoryview(buffer)
-            size_bytes = min(len(room), len(self._rest))
-            room[:size_bytes] = self._rest[:size_bytes]
-            room, self._rest = room[size_bytes:], self._rest[size_bytes:]
-        if last and (self._rest or any(self._buffers)):  # which also lets the source finish its check
-            raise Damaged("it is longer than it should be")
+    def _read_ahead(self) -> None:
+        self.next: Future[bytes | None] = self._threads.submit(next, self._buffers, None)
+        self.next.add_done_callback(self._ring)
+
+    def fill(self, room: memoryview) -> int:
+        """With as much as is at hand. Returns how much that is."""
+        if not self._rest and self.next.done():
+            if (buffer := self.next.result()) is None:
+                raise Damaged("it is shorter than it should be")
+            self._rest = memoryview(buffer)
+            self._read_ahead()
+        size_bytes = min(len(room), len(self._rest))
+        room[:size_bytes], self._rest = self._rest[:size_bytes], self._rest[size_bytes:]
+        return size_bytes
+
+
+class _Bell:
+    """Wakes a lane from another thread."""
+
+    def __init__(self) -> None:
+        self.descriptor = os.eventfd(0, os.EFD_NONBLOCK | os.EFD_CLOEXEC)
+
+    def __del__(self, close: Callable[[int], None] = os.close) -> None:
+        close(self.descriptor)
+
+    def ring(self, _: object) -> None:
+        os.eventfd_write(self.descriptor, 1)
 
 
 class SendingLane(_Lane):
@@ -284,21 +308,25 @@ class SendingLane(_Lane):
 
     def _take(self, message: Read | Grant | Drop) -> None:
         match message:
-            case Read(ask, source):
-                self._readers[ask.serial] = _Reader(ask, _read(source, ask.offset))
+            case Read(ask):
+                self._readers[ask.serial] = _Reader(message, self._threads, self._bell.ring)
             case Grant():
                 self._grants.append(message)
-            case Drop(_, serial):
-                self._readers.pop(serial, None)
+            case Drop(_, serial) if reader := self._readers.pop(serial, None):
+                reader.next.cancel()
 
     def _run(self) -> None:
         self._free.extend(self._streams.values())
-        self._report(finished=False)
-        while True:
-            while not self._grants:
-                self._write_more(None)
-            self._send(self._grants.popleft())
-            self._report(finished=True)
+        self._threads = ThreadPoolExecutor(MAX_READS, "read")
+        try:
+            self._report(finished=False)
+            while True:
+                while not self._grants:
+                    self._write_more(None)
+                self._send(self._grants.popleft())
+                self._report(finished=True)
+        finally:
+            self._threads.shutdown(wait=False, cancel_futures=True)
 
     def _send(self, grant: Grant) -> None:
         self._delay_s, self._held_up = min(self._delay_s, time.monotonic() - grant.granted_s), False
@@ -325,18 +353,20 @@ class SendingLane(_Lane):
             room[:] = bytes(len(room))  # not what the buffer last held
             blake3(room).digest()
             return True
-        if (reader := self._readers.pop(serial, None)) is None:
-            return False
         began_s = time.monotonic()
-        try:
-            reader.fill(room, last=last)
-            self._reading_s += time.monotonic() - began_s
-        except (Damaged, OSError) as error:
-            self._channel.send(Unserved(reader.ask, error))
-            return False
-        if not last:
-            self._readers[serial] = reader
-        return True
+        while room and (reader := self._readers.get(serial)):  # a slow read must not hold the lane once it is dropped
+            try:
+                size_bytes = reader.fill(room)
+            except (Damaged, OSError) as error:
+                self._channel.send(Unserved(self._readers.pop(serial).ask, error))
+                break
+            room = room[size_bytes:]
+            if not size_bytes and not reader.next.done():
+                self._write_more(None)
+        self._reading_s += time.monotonic() - began_s
+        if last:
+            self._readers.pop(serial, None)
+        return not room
 
     def _wait_for_stream(self) -> None:
         self._write_more(0.0)
@@ -371,13 +401,13 @@ class SendingLane(_Lane):
         self._reading_s = 0.0
 
 
-def _read(source: Source, offset: int) -> Iterator[bytes | memoryview]:
+def _read(source: Source, offset: int) -> Iterator[bytes]:
     """Touches the store only when the first buffer is wanted."""
     yield from source.read(offset)
 
 
 class _Scratch:
-    """Takes the load of a speed test at the cost of a chunk, in files that have no name. A failure is left to chunks."""
+    """Takes the load of a speed test at the cost of a chunk, in files that have no name. It ignores failures."""
 
     def __init__(self, folder: Path, committer: ThreadPoolExecutor) -> None:
         self._folder, self._committer = folder, committer
