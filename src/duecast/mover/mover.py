@@ -198,6 +198,7 @@ class Mover:
             "through": self._control.through,
             "obeying": core.obeying,
             "free_bytes": self._inbox.free_bytes,
+            "received_bytes": core.intake.received_bytes,
             "speeds": core.speedometer.speeds,
             "jobs": [job._asdict() for job in self._keeper.store.jobs],
             "will_miss": [
@@ -206,7 +207,12 @@ class Mover:
                 if call.request not in core.stocks[call.dataset].checked_for
             ],
             "links": {
-                name: {"connected": inlet.connected, "rate_bps": inlet.rate_bps, "asked": len(inlet.claims)}
+                name: {
+                    "connected": inlet.connected,
+                    "rate_bps": inlet.rate_bps,
+                    "asked": len(inlet.claims),
+                    "streams": [lane.streams for lane in inlet.lanes.values()],
+                }
                 for name, inlet in core.intake.inlets.items()
             },
             "datasets": {

@@ -73,7 +73,11 @@ class LinkRecord(Struct, frozen=True):
 
     @property
     def for_movers(self) -> "LinkRecord":
-        return replace(self, tested=Tested()) if self.tested.running_bps else self
+        """They need not keep the margin that promises do, nor any bound while they are testing it."""
+        shown_bps = self.tested.shown_bps
+        return replace(
+            self, tested=Tested(None if self.tested.running_bps or not shown_bps else int(shown_bps / PASSED))
+        )
 
     def with_declaration(self, new: Declaration, nominal_bps: int, now_s: float, *, failure: bool) -> "LinkRecord":
         def added(earlier: tuple[Declaration, ...], one: Declaration) -> tuple[Declaration, ...]:
@@ -131,9 +135,7 @@ def put_in_force(planner: Planner, link: int, record: LinkRecord, now_s: float) 
     settings, backbone = planner.settings, planner.backbone
     until_s = now_s + (settings.horizon_slots + 2) * settings.slot_s
     rates = record.rates(backbone.nominal_bps[link], now_s, until_s)
-    declared = (
-        record.for_movers.rates(backbone.nominal_bps[link], now_s, until_s) if record.tested.running_bps else rates
-    )
+    declared = record.for_movers.rates(backbone.nominal_bps[link], now_s, until_s) if record.tested.number else rates
     if not planner.down.isdisjoint((backbone.tails[link], backbone.heads[link])):
         # A site that is down may be back in a slot. Until that is too late, its promises keep their bookings.
         back_s = (planner.now_round + settings.rounds + 1) * settings.round_s
@@ -321,8 +323,8 @@ class Capacity:
 
     def _measure(self, link: int, measured_bps: int | None, now_s: float) -> bool:
         rate_bps, full_bps = rate_at(self.rates[link], now_s), self.probe_bps(link, now_s)
-        if (tested := self.record(link).tested).running_bps and tested.shown_bps:  # more is only being tried
-            rate_bps, full_bps = min(rate_bps, tested.shown_bps), min(full_bps, tested.shown_bps)
+        if shown_bps := self.record(link).tested.shown_bps:  # to fall short of more than that is no loss
+            rate_bps, full_bps = min(rate_bps, shown_bps), min(full_bps, shown_bps)
         if measured_bps is None or measured_bps >= SURE_LOSS * full_bps:
             measured_bps = None
         elif SURE_LOSS * rate_bps <= measured_bps <= SURE_GAIN * rate_bps:
