@@ -182,6 +182,8 @@ class ChunkSink:
                         return
                     taken, self._filled_bytes = self._buffer[:wanted_bytes], 0
                 self._take(taken)
+            if self._blocks == []:  # it may wait a long time for its sync, among many
+                self._buffer = memoryview(b"")
 
     def commit(self) -> None:
         with self._writing():

@@ -35,7 +35,7 @@ from duecast.mover.transfer.wire import Wire
 from duecast.mover.workers import Channel
 from duecast.net import tls
 
-MAX_COMMITS = 256
+MAX_COMMITS = 64
 """With this many chunks waiting to be synced, a lane is not read until the disk has caught up."""
 MAX_READS = 4
 """Under way at once for a lane: of the chunk that it sends, of the next, and of any that were dropped."""
