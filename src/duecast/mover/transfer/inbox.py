@@ -60,10 +60,10 @@ class Inbox:
             sink = error
         return Expect(claim.serial, (dataset, claim.chunk), sink, claim.offset, claim.size_bytes)
 
-    def put(self, claim: Claim, lane: Hashable) -> None:
+    def put(self, claim: Claim, lane: Hashable, arrived_s: float) -> None:
         """Its last piece has arrived. The lane will `finish` it, or else be abandoned."""
         now_s = time.monotonic()  # first, or a pause here would date the ask before it was made
-        times = {"t": (date_s := time.time()), "start": date_s - (now_s - claim.asked_s)}
+        times = {"t": (date_s := time.time()) - (now_s - arrived_s), "start": date_s - (now_s - claim.asked_s)}
         copy = None if claim.chunk == MANIFEST else self._keeper.copies[claim.stock.dataset.id]
         self._writes[claim.serial] = _Write(claim, copy, lane, now_s, times)
         self._unsettled_bytes += claim.size_bytes

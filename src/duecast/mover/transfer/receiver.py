@@ -216,4 +216,4 @@ class Receiver:
         )  # fmt: skip
         if last:
             connection.lane_of.pop(serial, None)
-        return self._inbox.put(claim, (connection, lane)) if claim and last else None
+        return self._inbox.put(claim, (connection, lane), arrived_s) if claim and last else None
