@@ -162,7 +162,7 @@ class ChunkSink:
         self._has_failed = False
         self._blocks: list[Block] | None = None
         """Those still to come, the next one last. None until the header is known."""
-        self._buffer, self._filled_bytes = memoryview(b""), 0
+        self._buffer, self._filled_bytes = bytearray(), 0
         self._files: dict[Path, int] = {}
         """Each stays open until it is synced: only a descriptor that wrote is sure to hear of a failure."""
         self._new_entries = {staging.folder}
@@ -175,12 +175,13 @@ class ChunkSink:
                 taken, view = view[: wanted_bytes - self._filled_bytes], view[wanted_bytes - self._filled_bytes :]
                 if len(taken) < wanted_bytes:
                     if len(self._buffer) < wanted_bytes:
-                        self._buffer = memoryview(bytearray(wanted_bytes))
-                    self._buffer[self._filled_bytes : self._filled_bytes + len(taken)] = taken
+                        self._buffer = bytearray(wanted_bytes)
+                    buffer = memoryview(self._buffer)
+                    buffer[self._filled_bytes : self._filled_bytes + len(taken)] = taken
                     self._filled_bytes += len(taken)
                     if self._filled_bytes < wanted_bytes:
                         return
-                    taken, self._filled_bytes = self._buffer[:wanted_bytes], 0
+                    taken, self._filled_bytes = buffer[:wanted_bytes], 0
                 self._take(taken)
             if self._blocks == []:  # it may wait a long time for its sync, among many
                 self._buffer = memoryview(b"")
