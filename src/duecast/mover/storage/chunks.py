@@ -184,7 +184,7 @@ class ChunkSink:
                     taken, self._filled_bytes = buffer[:wanted_bytes], 0
                 self._take(taken)
             if self._blocks == []:  # it may wait a long time for its sync, among many
-                self._buffer = memoryview(b"")
+                self._buffer = bytearray()
 
     def commit(self) -> None:
         with self._writing():
