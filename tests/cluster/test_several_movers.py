@@ -7,6 +7,7 @@ import itertools
 import shutil
 import threading
 import time
+import tomllib
 from collections import Counter
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -16,13 +17,17 @@ from typing import Self
 
 import psutil
 import pytest
+import tomli_w
 
 from duecast.audit.trees import digest_tree
 from duecast.lab import Lab
 from duecast.lab.network import Arc
+from duecast.model.api import Submission
 from duecast.model.orders import MoverState
 from tests.cluster.fixtures import RATE_BPS, SETTINGS, Labs, backbone, eventually
 from tests.cluster.witness import MB, assert_kept, events, promise, promised_s, recorded, wait_until_busy
+from tests.mover.trees import flip_bit
+from tests.mover.weed import Weed
 from tests.programs import needs_namespaces
 
 pytestmark = [pytest.mark.cluster, needs_namespaces()]
@@ -163,6 +168,33 @@ def test_no_promise_is_broken_no_link_overfilled_and_nothing_durable_fetched_aga
             first_s = min(line["t"] for line in transfers if line["chunk"] == chunk)
             assert site == "b"
             assert any(abs(fault_s - first_s) < WRITING_S for fault_s in faults_s), f"chunk {chunk} came again"
+
+
+def test_all_the_movers_carry_a_copy_to_a_bucket_and_onward_and_pass_on_no_damage(labs: Labs, weed: Weed) -> None:
+    replicas, counts = weed.new_prefix(), {"a": 2, "b": 2, "c": 2}
+    lab = labs.make(backbone("a-b b-c"), movers=counts, shaped=False, controllers=1, members=1)
+    cluster_file = tomllib.loads(lab.layout.daemons_file.read_text())
+    cluster_file["sites"][1] |= {"s3": weed.settings(replicas)}
+    lab.layout.daemons_file.write_text(tomli_w.dumps(cluster_file))
+    lab.reread_cluster_file()
+    lab.start()
+    view = lab.client.wait(promise(lab, "a", "bc", 4 * MB, 60), 60)
+    original, replica = lab.layout.root("a") / view.dataset.name, lab.layout.replica("c", view.dataset)
+    (file,) = original.iterdir()
+    assert (view.state, digest_tree(replica)) == ("complete", digest_tree(original))
+    assert weed.get(f"{replicas}/{view.dataset.folder}/{file.name}") == file.read_bytes()
+    assert all(mover.received_bytes for site in "bc" for mover in movers_of(lab, site).values())
+    assert not events(lab, "site_trouble")
+
+    # Whichever of c's movers serves the damaged chunk must find that, and the steward must hear of it.
+    for site in "ab":
+        lab.client.remove_replica(view.dataset.id, site)
+    eventually(lambda: not weed.below(replicas), 30, "the removal from the bucket")
+    for offset in 1_000_000, 1_125_000:
+        flip_bit(replica / file.name, offset)
+    lab.client.submit(Submission(dataset=view.dataset.id, destinations=("b",), within_s=60))
+    eventually(lambda: "c" not in lab.client.dataset(view.dataset.id).replicas, 30, "the news of the damage")
+    assert not weed.below(replicas)
 
 
 def test_a_relay_with_a_disk_for_each_mover_keeps_its_promises_as_they_come_and_go(labs: Labs) -> None:

@@ -31,7 +31,7 @@ CHUNKS = 10
 @pytest.fixture
 def bare_rig(tmp_path: Path) -> Rig:
     """`b` has one mover, and `c` has two."""
-    return Rig(tmp_path, "a-b a-c b-c")
+    return Rig(tmp_path, "a-b a-c b-c", movers={"c": 2})
 
 
 @pytest.fixture(autouse=True)
@@ -73,7 +73,7 @@ def wrong_chunks(rig: Rig, site: str, dataset: Dataset) -> list[int]:
     return [chunk for chunk, place in places.items() if kept[place] != right[place]]
 
 
-@pytest.mark.parametrize("movers", [["b"]], ids=["alone"])
+@pytest.mark.parametrize("movers", [["b"], ["c"]], ids=["alone", "shared"])
 async def test_a_chunk_that_is_garbled_on_its_way_is_never_held(
     idle_rig: Rig, monkeypatch: pytest.MonkeyPatch, movers: list[str]
 ) -> None:
@@ -92,7 +92,7 @@ async def test_a_chunk_that_is_garbled_on_its_way_is_never_held(
     assert not wrong_chunks(rig, movers[0], dataset)
 
 
-@pytest.mark.parametrize("movers", [["b"]], ids=["alone"])
+@pytest.mark.parametrize("movers", [["b"], ["c"]], ids=["alone", "shared"])
 async def test_what_is_reported_as_held_survives_a_power_loss(
     idle_rig: Rig, monkeypatch: pytest.MonkeyPatch, movers: list[str]
 ) -> None:

@@ -91,7 +91,7 @@ class MoverCore:
         self.store, self.stalled = "", False
         """See `Inventory`."""
         self.shares_store, self.may_delete = False, True
-        """In a shared store only the steward may, once it has shut its predecessors out and read all that they left."""
+        """In a shared store, only a steward that has caught up and shut its predecessors out may land and delete."""
         self.tenure = 0
         """Goes up whenever the mover is found not to be the steward."""
         self._pauses = 0
@@ -403,6 +403,6 @@ class MoverCore:
         if dataset not in self._promised or dataset in self._landing or dataset in self._land_again_s:
             return
         stock = self.stocks[dataset]
-        if self.is_steward and stock.held == stock.dataset.whole and not self._promised[dataset] <= stock.checked_for:
+        if self.may_delete and stock.held == stock.dataset.whole and not self._promised[dataset] <= stock.checked_for:
             self._landing[dataset] = self._promised[dataset]
             self._out.append(Land(dataset))

@@ -5,6 +5,7 @@ machine, can only put the same bytes in the same place.
 """
 
 import errno
+import itertools
 import os
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager, suppress
@@ -15,6 +16,7 @@ from typing import NamedTuple, Protocol
 from blake3 import blake3
 
 from duecast.dataset.blocks import FIRST_LARGE, LISTING, PACK, Block
+from duecast.dataset.listing import Kind, Layout, read_listing
 from duecast.dataset.manifest import Chunk
 from duecast.model.errors import Invalid
 from duecast.mover.storage.files import (
@@ -157,8 +159,10 @@ class ChunkSource(NamedTuple):
 
 
 class ChunkSink:
-    def __init__(self, staging: Staging, chunk: Chunk) -> None:
+    def __init__(self, staging: Staging, chunk: Chunk, shared_layout: Layout | None = None) -> None:
+        """Give the dataset's layout if the store is shared. Another mover may then land it at any moment."""
         self._staging, self._chunk, self._folder = staging, chunk, staging.folder.parent
+        self._shared_layout = shared_layout
         self._has_failed = False
         self._blocks: list[Block] | None = None
         """Those still to come, the next one last. None until the header is known."""
@@ -217,10 +221,27 @@ class ChunkSink:
                 raise Damaged("it does not match its hash")
             rest = data
             for path, start, length in self._staging.ranges(*block[:3]):
-                write_all(file := self._open(path), rest[:length], start)
+                file = self._open(path)
+                with self._unless_landed(file, block.part):
+                    write_all(file, rest[:length], start)
                 rest = rest[length:]
                 if length >= WRITE_BACK_BYTES:  # pages that are dirty are written, and stay
                     os.posix_fadvise(file, start, length, os.POSIX_FADV_DONTNEED)
+
+    @contextmanager
+    def _unless_landed(self, file: int, part: int) -> Iterator[None]:
+        """Around a write. A landing links large files into the replica, where even the same bytes change the mtime."""
+        if self._shared_layout is None or part < FIRST_LARGE:
+            yield
+            return
+        self._staging.folder.stat()
+        yield
+        if not look_up(self._staging.folder) or os.fstat(file).st_nlink > 1:
+            with suppress(Invalid), listing_of(self._folder).open("rb") as listing:
+                entries = (each for each in read_listing(listing.read, self._shared_layout) if each.kind == Kind.LARGE)
+                for entry in itertools.islice(entries, part - FIRST_LARGE, part - FIRST_LARGE + 1):
+                    os.fchmod(file, entry.mode)
+                    os.utime(file, ns=(entry.mtime_ns, entry.mtime_ns))
 
     def _open(self, path: Path) -> int:
         if path not in self._files:

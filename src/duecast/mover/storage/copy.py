@@ -293,7 +293,8 @@ class DiskCopy(HeldChunks):
         with self._lock:
             if self._held.in_parts != self.dataset.whole:  # a chunk was found damaged meanwhile
                 return
-            builder.top.stat()  # a mover that has been fenced has lost it, and must note nothing
+            if fence := self._store.fence:
+                fence.check()
             self._save(0)
             self._home.move_to_replica()
             self._replica_space = Space(builder.space.size_bytes + builder.large_bytes, self.dataset.files)
@@ -302,7 +303,7 @@ class DiskCopy(HeldChunks):
             if is_there := look_up(replica) is not None:
                 merge(builder.top, replica, Displacer(self._store.folder, replica.name, self._store.tell))
             else:
-                move_folder(builder.top, replica)
+                move_folder(builder.top, fence.through(replica) if fence else replica)
         if is_there:
             sync_tree(replica, self.dataset.files)
         sync_path(replica.parent)
@@ -315,6 +316,8 @@ class DiskCopy(HeldChunks):
     def _upload(self, url: str) -> None:
         """What the bucket gives back is hashed in full before the replica is marked complete."""
         with self._lock:
+            if fence := self._store.fence:
+                fence.check()
             self._save(0)
         replica, whole = self._home.claim_bucket(url), self.dataset.whole
         for resume in not self.has_replica, False:

@@ -163,6 +163,7 @@ class DiskStore:
             self._notices.append,
             self._jobs,
             mover,
+            self._fence,
         )
         self._copies: dict[str, DiskCopy] = {}
         self._unread: set[str] = set()
@@ -206,6 +207,8 @@ class DiskStore:
         with self._lock:
             folder, copy = self._folder / "datasets" / dataset, self._copies.get(dataset)
             try:
+                if self._half_removed and not self._may_delete:
+                    self._drop_removals()
                 if dataset not in self._half_removed and not _is_removed(folder):
                     copy = copy or self._copy(decode_manifest((folder / "manifest").read_bytes(), dataset))
                     copy.reload()

@@ -25,6 +25,7 @@ from duecast.mover.scheduler import Lock, spread
 from duecast.mover.state_machine.space import NOTHING, Footprint
 from duecast.mover.state_machine.stock import Stored
 from duecast.mover.storage.chunks import ChunkSink, ChunkSource, Place, check_blocks
+from duecast.mover.storage.fence import Fence
 from duecast.mover.storage.files import delete_tree, look_up, move_folder, opened, sync_path, write_all
 from duecast.mover.storage.home import Home
 from duecast.mover.storage.interface import Overtaken, Unreadable
@@ -55,6 +56,7 @@ class Premises(NamedTuple):
     jobs: Jobs
     mover: str | None
     """This mover's name, if it shares the store with others."""
+    fence: Fence | None
 
 
 class Held(NamedTuple):

@@ -54,6 +54,8 @@ class News:
         """What this mover has changed since its last bulletin."""
         self._stale: dict[str, None] = {}
         """What it has to read again, the most pressing last."""
+        self._pressing: set[str] = set()
+        """What a new steward reads again before it lands or deletes anything."""
         self._answered_s = time.monotonic()
         self._tenure: int | None = None
         """The one of the mover's spells as steward for which it has taken the fence."""
@@ -72,7 +74,11 @@ class News:
                     self._note(await self._list() ^ self._keeper.copies.keys())
                 for dataset in list(islice(reversed(self._stale), RELOADS_PER_LOOK)):
                     await self._reload(dataset)
-                if self._tenure == self._core.tenure and not self._stale and not self._core.may_delete:
+                if (
+                    self._tenure == self._core.tenure
+                    and not self._core.may_delete
+                    and self._pressing.isdisjoint(self._stale)
+                ):
                     self._core.allow_deleting()
             except Overtaken:  # its orders are out of date, and it will soon know
                 pass
@@ -102,7 +108,9 @@ class News:
         if has_missed or None in changes:
             duties = {duty.dataset.id for duty in self._core.orders.duties} if self._core.orders else set()
             self._note(everything := await self._list() | self._keeper.copies.keys())
-            self._note(everything & duties)
+            kept = {dataset for dataset, copy in self._keeper.copies.items() if copy.stored.kept}
+            self._pressing = everything & duties | everything - kept
+            self._note(self._pressing)
         self._note({dataset for datasets in changes for dataset in datasets or ()})
         self._heard.update(bulletins)
         self._answered_s = time.monotonic()

@@ -79,7 +79,8 @@ class Parts:
                     if len(files) == 1:
                         self._look(files)
                 self.suspects.begin(number)
-            return ChunkSink(self.staging, self._manifest.chunk(number))
+            layout = self._manifest.layout if self._is_shared else None
+            return ChunkSink(self.staging, self._manifest.chunk(number), layout)
 
     def void(self) -> None:
         with self._notes:
