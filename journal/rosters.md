@@ -1,7 +1,7 @@
 # Several machines at a site, with no election
 
 A site's movers used to form a [crew](several-movers.md). One led by a lease in the shared store, dealt chunks to the others and lent them
-shares of the links. That took 1,900 lines, needed [a specially mounted CephFS](shared-file-system.md) even at a relay, stopped the whole
+shares of the links. That took 2,150 lines, against 990 now, needed [a specially mounted CephFS](shared-file-system.md) even at a relay, stopped the whole
 site whenever the lead changed, and [broke a rule of the outside check in about one run of four](movers-that-go.md). The controllers already
 have a leader, a ledger and a session with every site. So the second leader went, and the first does its job.
 
@@ -31,7 +31,7 @@ link faults. Every 20 ms it adds up what all pairs may send.
 | Every link divided among all movers | 36 of 1,500 | Mostly **late with no fault.** With 12 chunks in a round and 4 by 3 movers, a pair has a twelfth of the rate, and one chunk takes it a round. We had thought only of production, where a round has 900. |
 | Slow links left to fewer movers | 204 of 1,200 | Two links into one site now gave a chunk to different movers, so **it came twice.** |
 | A chunk is ordered over two links only if one mover would take it | 7 of 1,200 | The link that kept it could be one whose sender would never have it. And a relay's mover with one 42 kB chunk to send got 2% of the rate. |
-| The earlier round keeps it | 1 of 1,500 | A miss on a link that was declared at a quarter of its rate. Not explained. |
+| The earlier round keeps it | 1 of 1,500 | A relay's link never recovered from a measured loss, since probes were ignored while its weights kept changing. They now count. |
 
 In the last run 239 of 490,077 asks were for a chunk that the site had: one that was on its way when it changed hands. A crew never did that, and
 the trials now only bound it. Four planted bugs are noticed, among them raising a share before the cut is confirmed, and waking with the old share.

@@ -252,9 +252,12 @@ class Pairs:
         """None if the measurement says nothing about the link. Every pair has its part of each round to carry."""
         split = self._splits[link]
         if rate_bps:
-            if split.is_uneven or obeying < split.stamp:
+            link_bps = round(rate_bps / split.part(pair))
+            # While the weights keep changing, a pair's part is too unsure to prove a loss. A recovery must be seen.
+            is_unsure = split.is_uneven and link_bps <= rate_at(self._capacity.rates[link], now_s)
+            if is_unsure or obeying < split.stamp:
                 return None
-            split.readings[pair] = round(rate_bps / split.part(pair)), now_s
+            split.readings[pair] = link_bps, now_s
             since_s = now_s - self._planner.settings.silence_s
             return min(link_bps for link_bps, at_s in split.readings.values() if at_s >= since_s)
         if self._capacity.record(link).measured_bps == 0:
