@@ -19,12 +19,13 @@ import socket
 import subprocess
 import sys
 import threading
+import time
 import traceback
 from collections import deque
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 from functools import partial
-from typing import Any, NoReturn, Protocol, TypeVar
+from typing import Any, NamedTuple, NoReturn, Protocol, TypeVar
 
 log = logging.getLogger(__name__)
 _T = TypeVar("_T")
@@ -33,6 +34,8 @@ MAX_SOCKETS = 250
 """For one worker. The kernel passes no more descriptors in one message."""
 IDLE_S = 10.0
 """A process that has had no call for this long ends."""
+BEAT_S, MAX_MISSED_BEATS, MAX_STARTING_BEATS = 0.5, 8, 60
+"""A worker process that has stood still is killed. One that waits for a disk goes on beating."""
 PRELOADED = ("duecast.mover.mover",)
 _LENGTH_BYTES, _SET_PARENT_DEATH_SIGNAL = 4, 1
 
@@ -131,23 +134,43 @@ def _unframe(buffer: bytearray) -> list[Any]:
     return messages
 
 
+class _Beat(NamedTuple):
+    pid: int
+
+
 class _Process(asyncio.Protocol):
     """The deciding process's end of the channel to another process."""
 
     _transport: asyncio.Transport
 
-    def __init__(self, on_event: Callable[[Any], None]) -> None:
+    def __init__(self, on_event: Callable[[Any], None], kill_server: Callable[[], None]) -> None:
         self._on_event, self._buffer, self._closed = on_event, bytearray(), False
+        self._kill_server, self._pid, self._missed = kill_server, 0, 0
 
     def connection_made(self, transport: Any) -> None:
         self._transport = transport
+        self._watch()
+
+    def _watch(self) -> None:
+        """It counts its own turns and not the time, since the whole mover may have stood still."""
+        self._missed += 1
+        self._timer = asyncio.get_running_loop().call_later(BEAT_S, self._watch)
+        if self._missed > (MAX_MISSED_BEATS if self._pid else MAX_STARTING_BEATS):
+            log.warning("a worker process stands still, and is killed")
+            with suppress(ProcessLookupError):  # its channel is still open, so its number is still its own
+                os.kill(self._pid, signal.SIGKILL) if self._pid else self._kill_server()
+            self._transport.abort()
 
     def data_received(self, data: bytes) -> None:
         self._buffer += data
         for event in _unframe(self._buffer):
-            self._on_event(event)
+            if isinstance(event, _Beat):
+                self._pid, self._missed = event.pid, 0
+            else:
+                self._on_event(event)
 
     def connection_lost(self, exc: Exception | None) -> None:
+        self._timer.cancel()
         self._closed = True
         self._on_event(None)
 
@@ -210,8 +233,9 @@ class Workers:
         if not apart:
             return _Thread(work, sockets, on_event)
         line = self._fork(sockets)
-        _, process = await asyncio.get_running_loop().create_unix_connection(partial(_Process, on_event), sock=line)
-        process.send(work)
+        connect = asyncio.get_running_loop().create_unix_connection
+        _, process = await connect(partial(_Process, on_event, self.close), sock=line)
+        process.send(partial(_with_beats, work))
         return process
 
     def call(self, function: Callable[[], _T]) -> _T:
@@ -316,6 +340,16 @@ def _run_child(descriptors: list[int], server: int) -> NoReturn:
         traceback.print_exc()
     finally:
         os._exit(0)
+
+
+def _with_beats(work: Work, channel: Channel, sockets: list[socket.socket]) -> None:
+    def beat() -> None:
+        while True:
+            channel.send(_Beat(os.getpid()))
+            time.sleep(BEAT_S)
+
+    threading.Thread(target=beat, daemon=True).start()
+    work(channel, sockets)
 
 
 def _answer_calls(channel: _SocketChannel, _: list[socket.socket]) -> None:
