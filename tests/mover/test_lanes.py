@@ -1,9 +1,11 @@
 """Fast links, whose lanes are processes, and lanes of many streams."""
 
 import asyncio
+import math
 import os
 import socket
-from collections.abc import AsyncIterator
+import threading
+from collections.abc import AsyncIterator, Iterator
 from contextlib import suppress
 from pathlib import Path
 
@@ -13,11 +15,13 @@ from aiohttp import web
 
 from duecast.lab.files import write_noise, write_tiny_files
 from duecast.model.dataset import Dataset
+from duecast.model.orders import Duty, Fetch, Orders, Pull
 from duecast.mover import protocol
 from duecast.mover.protocol import MANIFEST, STREAM_MARK, STREAM_PREFACE, Ask, Have, Pace
 from duecast.mover.state_machine.inlet import Inlet
+from duecast.mover.storage import chunks
 from tests.mover import impostors
-from tests.mover.rig import Rig, until
+from tests.mover.rig import CHUNK_BYTES, Rig, until
 from tests.mover.trees import describe, flip_bit
 
 pytestmark = pytest.mark.cluster
@@ -134,3 +138,29 @@ async def test_a_stream_with_no_ticket_is_closed(rig: Rig) -> None:
             stranger.setblocking(False)
             async with asyncio.timeout(5):
                 assert not await asyncio.get_running_loop().sock_recv(stranger, 100)
+
+
+async def test_a_slow_read_for_work_ahead_holds_up_no_booking(rig: Rig, monkeypatch: pytest.MonkeyPatch) -> None:
+    slow = await rig.publish("a", write_noise(rig.data / "slow" / "file", 5 * CHUNK_BYTES).parent)
+    urgent, read = await rig.publish_noise("a", 5 * CHUNK_BYTES), chunks.ChunkSource.read
+    reading, released = threading.Event(), threading.Event()
+
+    def read_slowly(source: chunks.ChunkSource, offset: int = 0) -> Iterator[bytes]:
+        if slow.id in str(source.folder):
+            reading.set()
+            released.wait(30)
+        yield from read(source, offset)
+
+    async def order(*fetches: Fetch) -> None:
+        duties = Duty(slow), Duty(urgent, (("r1", math.inf),))
+        await rig.send(Orders("b", 1, 0, 0.0, (Pull("a", ((0.0, 80 * MB),), 0, fetches),), {}, duties))
+
+    monkeypatch.setattr(chunks.ChunkSource, "read", read_slowly)
+    await order(ahead := Fetch(slow.id, 0, slow.chunks, 0, False))
+    await until(reading.is_set)
+    await order(ahead, Fetch(urgent.id, 0, urgent.chunks, 0, True))
+    try:
+        await until(lambda: rig.landed("b", urgent), 10)
+    finally:
+        released.set()
+    await until(lambda: rig.held("b", slow) == slow.whole)

@@ -49,22 +49,22 @@ class Inbox:
     def free_bytes(self) -> int:
         return self._core.space.vacancy.free_bytes
 
-    def expect(self, claim: Claim) -> Expect:
+    def expect(self, claim: Claim, copy: Copy | None) -> Expect:
         dataset = claim.stock.dataset.id
         if claim.chunk == MANIFEST:
             self._keeper.hasten_removal(dataset)
             return Expect(claim.serial, (dataset, MANIFEST), None, claim.offset, MAX_MANIFEST_BYTES)
+        sink: Sink | OSError = Overtaken("another of the site's movers has deleted the dataset")
         try:
-            sink: Sink | OSError = self._keeper.copies[dataset].sink(claim.chunk, resumes=bool(claim.offset))
+            sink = copy.sink(claim.chunk, resumes=bool(claim.offset)) if copy else sink
         except OSError as error:
             sink = error
         return Expect(claim.serial, (dataset, claim.chunk), sink, claim.offset, claim.size_bytes)
 
-    def put(self, claim: Claim, lane: Hashable, arrived_s: float) -> None:
+    def put(self, claim: Claim, copy: Copy | None, lane: Hashable, arrived_s: float) -> None:
         """Its last piece has arrived. The lane will `finish` it, or else be abandoned."""
         now_s = time.monotonic()  # first, or a pause here would date the ask before it was made
         times = {"t": (date_s := time.time()) - (now_s - arrived_s), "start": date_s - (now_s - claim.asked_s)}
-        copy = None if claim.chunk == MANIFEST else self._keeper.copies[claim.stock.dataset.id]
         self._writes[claim.serial] = _Write(claim, copy, lane, now_s, times)
         self._unsettled_bytes += claim.size_bytes
         self._core.intake.small_writes += is_small(claim.stock, claim.chunk)

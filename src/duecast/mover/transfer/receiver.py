@@ -14,6 +14,7 @@ from duecast.model.errors import Invalid, ungrouped
 from duecast.mover import protocol
 from duecast.mover.protocol import (
     FILLER,
+    MANIFEST,
     STREAM_MARK,
     STREAM_PREFACE,
     TEST_LOAD,
@@ -25,6 +26,7 @@ from duecast.mover.protocol import (
     ToSender,
 )
 from duecast.mover.state_machine.outlet import Drop
+from duecast.mover.storage.interface import Copy
 from duecast.mover.storage.keeper import Keeper
 from duecast.mover.transfer.dialer import Dialer, cut
 from duecast.mover.transfer.inbox import Inbox
@@ -49,14 +51,16 @@ class _Connection:
         """The lanes that are to be opened, each with its number of streams."""
         self.lanes: dict[int, Worker] = {}
         self.early: defaultdict[int, list[Expect | Drop]] = defaultdict(list)
-        self.lane_of: dict[int, int] = {}
+        self.asked: dict[int, tuple[int, Copy | None]] = {}
+        """For each ask, its lane and the copy that it is for."""
         self.ended = asyncio.Event()
 
     def tell(self, lane: int, message: Expect | Drop) -> None:
         (self.lanes[lane].send if lane in self.lanes else self.early[lane].append)(message)
 
     def drop(self, serial: int) -> None:
-        if (lane := self.lane_of.pop(serial, None)) is not None:
+        if serial in self.asked:
+            lane, _ = self.asked.pop(serial)
             self.tell(lane, Drop(lane, serial))
 
 
@@ -79,8 +83,9 @@ class Receiver:
     def send(self, message: ToSender) -> None:
         connection = self._connection
         if isinstance(message, Ask):
-            connection.lane_of[message.serial] = message.lane
-            connection.tell(message.lane, self._inbox.expect(self._inlet.claims[message.serial]))
+            copy = None if message.chunk == MANIFEST else self._keeper.copies.get(message.dataset)
+            connection.asked[message.serial] = message.lane, copy
+            connection.tell(message.lane, self._inbox.expect(self._inlet.claims[message.serial], copy))
         elif isinstance(message, Cancel):
             connection.drop(message.serial)
         try:
@@ -208,12 +213,13 @@ class Receiver:
             return self._inlet.count_for_test(size_bytes, arrived_s)
         if serial == FILLER:
             return self._intake.filler(self._neighbour, size_bytes, last, now_s, now_s - arrived_s)
-        if connection.lane_of.get(serial, lane) != lane:
+        asked_lane, copy = connection.asked.get(serial, (lane, None))
+        if asked_lane != lane:
             raise Invalid("piece", "came over another lane than was asked for")
         claim = self._intake.piece(
             self._neighbour, serial, size_bytes, last=last, sent_s=sent_s, now_s=now_s, age_s=now_s - arrived_s,
             held_up=held_up,
         )  # fmt: skip
         if last:
-            connection.lane_of.pop(serial, None)
-        return self._inbox.put(claim, (connection, lane), arrived_s) if claim and last else None
+            connection.asked.pop(serial, None)
+        return self._inbox.put(claim, copy, (connection, lane), arrived_s) if claim and last else None
