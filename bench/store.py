@@ -8,8 +8,8 @@ Both yardsticks read from the page cache, as the movers do, and `tar` is timed u
 
 import asyncio
 import os
-import ssl
 import socket
+import ssl
 import subprocess
 import sys
 import time
@@ -64,7 +64,9 @@ async def publish(bench: Bench, size_gb: int) -> None:
                 await asyncio.to_thread(yardstick, paths)
                 took_s.append(time.monotonic() - start_s)
             start_s = time.monotonic()
-            status, body = await rig.call("a", "/v1/publish", {"site": "a", "path": str(paths[0].parent), "name": f"n{run}"})
+            status, body = await rig.call(
+                "a", "/v1/publish", {"site": "a", "path": str(paths[0].parent), "name": f"n{run}"}
+            )
             assert status == 200, body
             mapped, read, own = (size_gb / each for each in (*took_s, time.monotonic() - start_s))
             print(f"{cores()} cores, GB/s: mapped {mapped:.1f}, read {read:.1f}, published {own:.1f}", end=" ")

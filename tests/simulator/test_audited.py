@@ -36,9 +36,9 @@ def run_audited(scenario: Scenario) -> tuple[Simulation, History]:
     return simulation, history
 
 
-def test_a_million_large_files_are_promised_no_sooner_than_they_can_be_written_twice() -> None:
-    sites = Site("a"), Site("b", speeds=Speeds(files_per_s=2000, unpack_bytes_per_s=0.75e9))
-    requests = tuple(ScenarioRequest(f"{hours}h", 0, "a", ("b",), 200, hours * 3600, 10**6) for hours in (24, 72, 90))
+def test_small_files_are_promised_no_sooner_than_they_can_be_written_twice() -> None:
+    sites = Site("a"), Site("b", speeds=Speeds(files_per_s=2e6, unpack_bytes_per_s=0.8e9))
+    requests = tuple(ScenarioRequest(f"{hours}h", 0, "a", ("b",), 200, hours * 3600, 10**9) for hours in (24, 72, 90))
     _, history = run_audited(Scenario("", 300, sites, (ScenarioLink("a", "b", 100),), requests))
     assert [answer.landed for answer in history.answers] == [False, False, True]
     assert history.answers[2].completed_s["b"] > 69 * 3600

@@ -1,5 +1,6 @@
 """Whether every promise is safe, and what is wrong with the backbone, on one screen."""
 
+import itertools
 from collections.abc import Sequence
 
 import click
@@ -70,10 +71,20 @@ def _facts(seen: Status, slow: Sequence[LinkView]) -> RenderableType:
         ("leader", f"{seen.leader}, term {seen.term}, at {words.when(seen.now)}"),
         ("sites", Text.assemble(sites_up, (f"; down: {words.some(down)}" if down else "", "red"))),
         ("movers", _movers_at_work(seen)),
+        ("hashing", _jobs(seen)),
         ("links", Text.assemble(links_full, (f"; {reduced} reduced" if slow else "", "yellow"))),
         ("load", f"{used_bps / max(1, capacity_bps):.0%} of {format_rate(capacity_bps)} in this slot"),
         ("plan", f"slots of {format_duration(seen.slot_s)}, {seen.reserve:.0%} of each link in reserve"),
     )
+
+
+def _jobs(seen: Status) -> str:
+    jobs = (
+        f"{site.name} is {job.verb} {job.subject}: {format_size(job.done_bytes)} of {format_size(job.size_bytes)}"
+        for site in seen.sites
+        for job in site.jobs
+    )
+    return "\n".join(itertools.islice(jobs, MOST_ROWS))
 
 
 def _movers_at_work(seen: Status) -> Text:

@@ -7,7 +7,7 @@ from msgspec import Meta, Struct
 
 from duecast.model.causes import Cause
 from duecast.model.dataset import Dataset, Name, Size
-from duecast.model.orders import MoverState
+from duecast.model.orders import Job, MoverState
 from duecast.model.resources import Speeds
 
 Time = Annotated[datetime, Meta(tz=True)]
@@ -199,6 +199,10 @@ class SiteView(Struct, frozen=True):
     """Empty if the site has only one, or is down."""
     speeds: Speeds = Speeds()
     """What new promises count on: the lower of what is declared and what the site's mover reports."""
+    measured_speeds: Speeds = Speeds()
+    """What the site's mover reports, which leaves a margin below what it has measured."""
+    jobs: tuple[Job, ...] = ()
+    """The largest publications and verifications that are under way there."""
 
 
 class LinkView(Struct, frozen=True):

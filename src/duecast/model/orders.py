@@ -3,7 +3,7 @@
 Times are on the leader's clock. A mover converts them with `Orders.clock_s`, and never trusts its own date.
 """
 
-from typing import Annotated, Literal, NamedTuple, TypeAlias
+from typing import Annotated, Literal, TypeAlias
 
 from msgspec import Meta, Struct
 
@@ -147,11 +147,15 @@ class MoverState(Struct, frozen=True):
     """Since it started."""
 
 
-class Job(NamedTuple):
+MAX_JOBS = 4
+
+
+class Job(Struct, frozen=True):
     """Long work on a site's store, and how far it has got."""
 
     verb: Literal["publishing", "verifying"]
     subject: str
+    """The name of the dataset."""
     size_bytes: Count
     done_bytes: Count = 0
 
@@ -209,3 +213,5 @@ class Inventory(Struct, frozen=True):
     """Names the store that it shares with the site's other movers. One that has mounted another is given no work."""
     stalled: bool = False
     """That store does not answer it."""
+    jobs: Annotated[tuple[Job, ...], Meta(max_length=MAX_JOBS)] = ()
+    """The largest of those under way."""

@@ -200,7 +200,7 @@ class Mover:
             "free_bytes": self._inbox.free_bytes,
             "received_bytes": core.intake.received_bytes,
             "speeds": core.speedometer.speeds,
-            "jobs": [job._asdict() for job in self._keeper.store.jobs],
+            "jobs": core.jobs,
             "will_miss": [
                 call
                 for call in core.last_calls.raised.values()

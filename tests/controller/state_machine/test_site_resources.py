@@ -56,7 +56,7 @@ def test_files_take_inodes() -> None:
     stage = Stage("a-b")
     reporting(stage, "b", free_inodes=1000)
     assert stage.submit(stage.publish("a", 10, files=600), "b", 9000).state == "active"
-    assert "site b has room for 390 more files" in why_not(stage.submit(stage.publish("a", 10, files=600), "b", 9000))
+    assert "site b has room for 386 more files" in why_not(stage.submit(stage.publish("a", 10, files=600), "b", 9000))
 
 
 @pytest.mark.parametrize("fail_over", [False, True])
@@ -85,8 +85,8 @@ def test_chunks_that_have_arrived_count_once(reports_allocated: bool) -> None:
     allocated = Space(500 * CHUNK_BYTES, 1) if reports_allocated else None
     stage.held["b"][first.dataset.id] = Holding(((0, 500),), allocated=allocated)
     stage.report("b")
-    assert "site b has room for 339 kB" in why_not(stage.ask("a", "b", 300, 9000))
-    stage.promise("a", "b", 280, 9000)
+    assert "site b has room for 308 kB" in why_not(stage.ask("a", "b", 300, 9000))
+    stage.promise("a", "b", 235, 9000)
 
 
 def test_a_publish_may_not_take_the_space_of_a_promise() -> None:

@@ -9,7 +9,7 @@ from collections.abc import Iterator
 from datetime import UTC, datetime
 
 from duecast.cli import words
-from duecast.cli.doctor import edits
+from duecast.cli.doctor import edits, speeds
 from duecast.cli.doctor.certificates import daemons
 from duecast.cli.doctor.findings import Finding, expiry, or_else
 from duecast.client import AsyncClient
@@ -125,7 +125,7 @@ def judge_status(cluster: Cluster, status: Status, own_offset_s: float) -> list[
         findings.append(Finding("ok", "sites", f"all {len(status.sites)} report to the leader"))
     if away := [mover.name for site in status.sites for mover in site.movers if mover.state == "away"]:
         findings.append(Finding("warning", "sites", f"not at work with their site's other movers: {words.some(away)}"))
-    findings += _judge_speeds(status)
+    findings += _judge_speeds(status) + speeds.check(cluster, status)
     offsets_s = {"this machine": own_offset_s} | {site.name: site.clock_offset_s or 0.0 for site in status.sites}
     off = [f"{name} ({offset_s:+.0f} s)" for name, offset_s in offsets_s.items() if abs(offset_s) > CLOCK_TOLERANCE_S]
     troubles = [Finding("warning", "clocks", f"off the cluster's clock: {words.some(off)}")] if off else []

@@ -150,6 +150,7 @@ class Roster:
             block_bytes=max(each.block_bytes for each in stores),
             speeds=reduce(Speeds.lower, (each.speeds for each in stores)),
             failures=tuple(failures.values()),
+            jobs=max((each.jobs for each in latest), key=len),
             standby=standby,
         )
 

@@ -20,8 +20,8 @@ from duecast.controller.state_machine.records import Changes, DatasetRecord, Out
 from duecast.model.api import SiteView
 from duecast.model.causes import ChunksLost, Failure, Loss, MoverRestarted, SiteDown, SourceChanged
 from duecast.model.chunks import Chunks, from_runs, runs
-from duecast.model.orders import MOST_TROUBLES, Holding, Inventory, MoverState
-from duecast.model.resources import Space
+from duecast.model.orders import MOST_TROUBLES, Holding, Inventory, Job, MoverState
+from duecast.model.resources import Space, Speeds
 from duecast.model.topology import Site
 from duecast.planner.state import Planner
 
@@ -70,6 +70,8 @@ class SiteState:
     number: int = 0
     free_bytes: int | None = None
     clock_offset_s: float | None = None
+    speeds: Speeds = field(default_factory=Speeds)
+    jobs: tuple[Job, ...] = ()
     obeying: tuple[int, int] = (0, 0)
     first_obeyed: tuple[int, int] = (0, 0)
     """The orders that it obeyed when it first reported to this leader, which are the last of any earlier leader."""
@@ -203,6 +205,7 @@ class Sites:
             self._hear(site, inventory, now_s)
         state.boot, state.number, state.obeying = inventory.boot, inventory.number, inventory.obeying
         state.free_bytes, state.clock_offset_s = inventory.free_bytes, inventory.clock_s - now_s
+        state.speeds, state.jobs = inventory.speeds, inventory.jobs
         self._planner.set_resources(site, inventory)
         loose = sorted(state.loose.keys() & self.pinned.keys())
         holdings = self._reported(state, inventory, known, loose)
@@ -414,4 +417,5 @@ class Sites:
     def view(self, number: int, site: Site, movers: tuple[MoverState, ...]) -> SiteView:
         state, up = self._states[number], number not in self._planner.down
         place, speeds = (site.name, site.relay, site.lat, site.lon, site.groups), self._planner.site_time.speeds[number]
-        return SiteView(*place, up, state.free_bytes, state.clock_offset_s, movers if up else (), speeds)
+        work = speeds, state.speeds, state.jobs if up else ()
+        return SiteView(*place, up, state.free_bytes, state.clock_offset_s, movers if up else (), *work)

@@ -15,7 +15,7 @@ from msgspec.structs import replace
 from duecast.model.causes import SiteFailure
 from duecast.model.dataset import Dataset
 from duecast.model.errors import Invalid
-from duecast.model.orders import CLOSED, MAX_INVENTORY_BYTES, Holding, Inventory, Orders, incarnation, rate_at
+from duecast.model.orders import CLOSED, MAX_INVENTORY_BYTES, Holding, Inventory, Job, Orders, incarnation, rate_at
 from duecast.model.settings import Settings
 from duecast.mover.state_machine.clock import MAX_CLOCK_S, LeaderClock
 from duecast.mover.state_machine.instructions import Free, Instruction, Land, Reoffer
@@ -88,6 +88,7 @@ class MoverCore:
         self.readers = Readers()
         self.turns = Turns(self._due_s, self.timing.blocked_s)
         self.space, self.speedometer = StoreSpace(), Speedometer()
+        self.jobs: tuple[Job, ...] = ()
         self.store, self.stalled = "", False
         """See `Inventory`."""
         self.shares_store, self.may_delete = False, True
@@ -342,7 +343,7 @@ class MoverCore:
         inventory = replace(inventory, free_inodes=free_inodes, block_bytes=block_bytes, speeds=self.speedometer.speeds)
         mover, received_bytes = "" if self.mover == self.site else self.mover, self.intake.received_bytes
         inventory = replace(inventory, mover=mover, pauses=self._pauses, received_bytes=received_bytes)
-        inventory = replace(inventory, store=self.store, stalled=self.stalled)
+        inventory = replace(inventory, store=self.store, stalled=self.stalled, jobs=self.jobs)
         if fast := [inlet for inlet in self.intake.inlets.values() if inlet.is_fast]:
             tested = {each.neighbour: each.tested for each in fast if 0 < each.tested.number == each.pull.speed_test}
             inventory = replace(inventory, speed_tests=tested)

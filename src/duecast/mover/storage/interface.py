@@ -130,7 +130,7 @@ class Copy(Protocol):
 class Store(Protocol):
     @property
     def jobs(self) -> list[Job]:
-        """Those under way. Never blocks."""
+        """The largest of those under way. Never blocks."""
 
     def recover(self) -> tuple[list[Copy], list[str]]:
         """What survived the last run, not yet verified, and a sentence for each thing that did not."""

@@ -243,6 +243,7 @@ class Keeper:
             self.core.speedometer.observe(Work(hash_bytes=dataset.bytes_in(chunks)), took_s)
 
     async def count_space(self) -> None:
+        self.core.jobs = tuple(self.store.jobs)
         for copy in list(self._prepared_s):
             if not self.core.is_to_land(copy.stored.dataset.id):  # the space may have been promised to another
                 del self._prepared_s[copy]

@@ -6,8 +6,9 @@ from contextlib import contextmanager, suppress
 from pathlib import Path
 
 from blake3 import blake3
+from msgspec.structs import replace
 
-from duecast.model.orders import Job
+from duecast.model.orders import MAX_JOBS, Job
 
 MIN_SAVED_BYTES = 1 << 30
 """A shorter job is simply done again."""
@@ -43,7 +44,7 @@ class Progress:
         self._offset += len(record)
 
     def advance(self, size_bytes: int) -> None:
-        self.job = self.job._replace(done_bytes=self.job.done_bytes + size_bytes)
+        self.job = replace(self.job, done_bytes=self.job.done_bytes + size_bytes)
 
     def stop_saving(self) -> None:
         if self._file:
@@ -62,7 +63,7 @@ class Jobs:
 
     @property
     def running(self) -> list[Job]:
-        return [progress.job for progress in list(self._running)]
+        return sorted((each.job for each in list(self._running)), key=lambda job: -job.size_bytes)[:MAX_JOBS]
 
     @contextmanager
     def begin(self, job: Job, identity: bytes | None = None) -> Iterator[Progress]:

@@ -59,7 +59,7 @@ class Hasher:
         if fingerprint:
             identity = blake3(b"%d " % chunk_bytes + fingerprint).update_mmap(tree.listing).digest()
         with (
-            self._jobs.begin(Job("publishing", tree.location, cutter.content_bytes), identity) as progress,
+            self._jobs.begin(Job("publishing", name, cutter.content_bytes), identity) as progress,
             headers_of(tree.listing.parent).open("wb") as headers,
             closing(self._digests(tree, cutter.chunks(chunk_bytes), progress)) as digests,
         ):
