@@ -7,6 +7,7 @@ Both yardsticks read from the page cache, as the movers do, and `tar` is timed u
 """
 
 import asyncio
+import itertools
 import os
 import socket
 import ssl
@@ -15,6 +16,7 @@ import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 from multiprocessing import get_context
+from multiprocessing.process import BaseProcess
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
@@ -48,7 +50,7 @@ def hash_read(paths: list[Path]) -> None:
                 hasher.update(memoryview(buffer)[: file.readinto(buffer)])
 
     with ThreadPoolExecutor(cores()) as pool:
-        list(pool.map(lambda number: [share(path, number) for path in paths], range(cores())))
+        list(pool.map(lambda terms: share(*terms), itertools.product(paths, range(cores()))))
 
 
 async def publish(bench: Bench, size_gb: int) -> None:
@@ -88,7 +90,7 @@ def pipe_tar(line: socket.socket, folder: Path, key: Path, *, sends: bool) -> No
 
 def tar_through_tls(source: Path, target: Path, key: Path) -> float:
     target.mkdir()
-    start_s, ends = time.monotonic(), []
+    start_s, ends = time.monotonic(), list[BaseProcess]()
     for line, folder in zip(socket.socketpair(), (source, target), strict=True):
         ends.append(get_context("spawn").Process(target=pipe_tar, args=(line, folder, key), kwargs={"sends": not ends}))
         ends[-1].start()
@@ -100,10 +102,14 @@ def tar_through_tls(source: Path, target: Path, key: Path) -> float:
     return time.monotonic() - start_s
 
 
+async def run_command(*command: str | Path) -> None:
+    await asyncio.to_thread(lambda: subprocess.run(command, check=True, capture_output=True))
+
+
 async def files(bench: Bench, count: int) -> None:
     source, key = write_tiny_files(bench.rig.data / "set", count, FILE_BYTES), bench.rig.folder / "tar.pem"
     terms = "-x509 -newkey ed25519 -nodes -subj /CN=tar -batch"
-    subprocess.run(["openssl", "req", *terms.split(), "-keyout", key, "-out", key], check=True, capture_output=True)
+    await run_command("openssl", "req", *terms.split(), "-keyout", key, "-out", key)
     os.sync()
     async with bench.running() as rig:
         for run in range(RUNS):
@@ -118,8 +124,8 @@ async def files(bench: Bench, count: int) -> None:
             await until(lambda dataset=dataset: rig.landed("b", dataset), 600)  # type: ignore[misc]
             print(f"{cores()} cores, s: tar {tar_s:.1f}; published in {published_s - start_s:.1f}, then", end=" ")
             print(f"arrived after {arrived_s:.1f} and landed after {time.monotonic() - published_s:.1f}", flush=True)
-            for command in ["diff", "-rq", source], ["rm", "-r", rig.folder / f"tar-{run}"]:
-                await asyncio.to_thread(subprocess.run, [*command, rig.replica("b", dataset)], check=True)
+            await run_command("diff", "-rq", source, rig.replica("b", dataset))
+            await run_command("rm", "-r", rig.folder / f"tar-{run}", rig.replica("b", dataset))
             await rig.send(Orders("b", 1, 0, 0.0, (), {}, ()))
             await asyncio.to_thread(os.sync)
             await asyncio.sleep(10)  # ext4 is slow to use inodes that were freed just now

@@ -6,9 +6,10 @@ import os
 import pickle
 import random
 import time
-from collections.abc import AsyncIterator, Callable, Iterator
-from contextlib import closing
+from collections.abc import Callable, Iterator
+from contextlib import closing, suppress
 from pathlib import Path
+from typing import Any, TypeVar
 
 import pytest
 from hypothesis import given
@@ -27,6 +28,8 @@ from duecast.mover.storage.tree import Tree
 from duecast.mover.workers import Workers
 from tests.mover.storage.media import CHUNK_BYTES, fill, lacking, read, write
 from tests.mover.trees import awkward_tree, describe, flip_bit
+
+_T = TypeVar("_T")
 
 
 @pytest.fixture
@@ -52,14 +55,14 @@ def sharers(tmp_path: Path) -> Iterator[tuple[DiskStore, DiskStore]]:
         open_store(tmp_path / "shared", [], None, "one") as one,
         open_store(tmp_path / "shared", [], None, "two") as two,
     ):
-        one.take_over((1, 1))
+        one.become_steward((1, 1))
         yield one, two
 
 
-@pytest.fixture
-async def jobs() -> AsyncIterator[Scheduler]:
+def as_job(work: Callable[[], _T]) -> _T:
+    """As a mover runs it, with worker processes."""
     with closing(Workers()) as workers, closing(Scheduler(Turns(lambda _: 0.0, 60), workers)) as scheduler:
-        yield scheduler
+        return asyncio.run(scheduler.run(work, "promised"))
 
 
 def count_reads(monkeypatch: pytest.MonkeyPatch) -> list[int]:
@@ -138,7 +141,7 @@ def test_a_late_writer_with_wrong_bytes_harms_nothing(original: Copy, sharers: t
 def test_a_late_writer_claims_nothing(
     original: Copy, sharers: tuple[DiskStore, DiskStore], meanwhile: str, stopped_before: str
 ) -> None:
-    steward, late_store = sharers
+    steward = sharers[0]
     copy, other = (store.create(original.manifest) for store in sharers)
     with closing(other.sink(3)) as late:
         steps: list[Callable[[], None]] = [lambda: late.write(read(original, 3)), late.commit, lambda: other.confirm(8)]
@@ -152,10 +155,28 @@ def test_a_late_writer_claims_nothing(
         before = copy.stored
         with pytest.raises(Overtaken):
             [step() for step in steps]
-    assert [(each := store.reload(before.dataset.id)) and each.stored for store in (steward, late_store)] == [
-        before
-    ] * 2
-    assert not each or meanwhile != "landed" or not lacking(copy)
+    for store in sharers:
+        seen = store.reload(before.dataset.id)
+        assert seen
+        assert seen.stored == before
+    assert meanwhile != "landed" or not lacking(copy)
+
+
+def test_a_mover_that_checks_its_chunks_while_another_lands_them_takes_nothing_for_damage(
+    original: Copy, sharers: tuple[DiskStore, DiskStore], monkeypatch: pytest.MonkeyPatch
+) -> None:
+    copy, other = (store.create(original.manifest) for store in sharers)
+    fill(other, original)
+
+    def land_first(*terms: Any) -> bytes:
+        monkeypatch.undo()
+        assert copy.land(0.0)
+        return chunks.read_block(*terms)
+
+    monkeypatch.setattr(chunks, "read_block", land_first)
+    other.recheck()
+    sharers[0].reload(original.stored.dataset.id)
+    assert (copy.stored.landed, other.stored.landed) == (True, True)
 
 
 def test_movers_that_share_a_store_each_write_some_chunks(original: Copy, sharers: tuple[DiskStore, DiskStore]) -> None:
@@ -178,7 +199,8 @@ def test_a_restart_hashes_only_a_replica_that_has_been_touched(
     original: Copy, tmp_path: Path, monkeypatch: pytest.MonkeyPatch, is_touched: bool
 ) -> None:
     with open_store(tmp_path / "target", []) as target:
-        assert (copy := fill(target.create(original.manifest), original)).land(0.0)
+        copy = fill(target.create(original.manifest), original)
+        assert copy.land(0.0)
     time.sleep(0.02)  # a file's times may not change within one tick of the kernel's clock
     if is_touched:
         flip_bit(Path(copy.location, "huge"), 700_000)
@@ -193,7 +215,8 @@ def test_a_restart_hashes_only_a_replica_that_has_been_touched(
 def test_a_rotten_chunk_is_mended_where_it_is(
     original: Copy, target: DiskStore, tmp_path: Path, has_a_users_link: bool
 ) -> None:
-    assert (copy := fill(target.create(original.manifest), original)).land(0.0)
+    copy = fill(target.create(original.manifest), original)
+    assert copy.land(0.0)
     top = Path(copy.location)
     flip_bit(top / "huge", 700_000)
     if has_a_users_link:
@@ -209,7 +232,8 @@ def test_a_rotten_chunk_is_mended_where_it_is(
 
 
 def test_a_repair_in_place_does_not_pass_over_damage_that_came_later(original: Copy, target: DiskStore) -> None:
-    assert (copy := fill(target.create(original.manifest), original)).land(0.0)
+    copy = fill(target.create(original.manifest), original)
+    assert copy.land(0.0)
     flip_bit(Path(copy.location, "huge"), 700_000)
     assert lacking(copy) == 1
     time.sleep(0.02)
@@ -262,30 +286,30 @@ def test_verifying_goes_on_after_a_restart_and_then_starts_afresh(
 
 
 @pytest.mark.parametrize("harm", [None, "an early file", "the pack"])
-async def test_small_files_are_created_by_workers_while_the_rest_arrives(
-    source: DiskStore, target: DiskStore, jobs: Scheduler, tmp_path: Path, harm: str | None
+def test_small_files_are_created_by_workers_while_the_rest_arrives(
+    source: DiskStore, target: DiskStore, tmp_path: Path, harm: str | None
 ) -> None:
     tree = write_tiny_files(awkward_tree(tmp_path / "tree"), index.MANY_FILES + 1000, 200)
-    original = await jobs.run(lambda: source.publish(str(tree), None, CHUNK_BYTES))
+    original = as_job(lambda: source.publish(str(tree), None, CHUNK_BYTES))
     with open_store(tmp_path / "serial", [tree]) as serial:
         assert serial.publish(str(tree), None, CHUNK_BYTES).manifest == original.manifest
     copy = target.create(original.manifest)
     for chunk in range(4):
         write(copy, chunk, read(original, chunk))
     assert copy.can_prepare
-    await jobs.run(copy.prepare, "promised")
+    as_job(copy.prepare)
     early = sorted(tmp_path.glob("target/scrap/*/0/*"))
     assert (len(early), copy.can_prepare, Path(copy.location).exists()) == (1000, False, False)
     inode = early[0].stat().st_ino
     fill(copy, original)
-    await asyncio.sleep(0.02)
+    time.sleep(0.02)
     if harm:
         flip_bit(early[0], 0) if harm == "an early file" else flip_bit(next(tmp_path.glob("**/pack-0")), 1_000_000)
-        outcome = await asyncio.gather(jobs.run(lambda: copy.land(0.0), "promised"), return_exceptions=True)
-        assert outcome != [True]
+        with suppress(Damaged):
+            assert not as_job(lambda: copy.land(0.0))
         assert not os.path.lexists(copy.location)
         fill(copy, original)
-    assert await jobs.run(lambda: copy.land(0.0), "promised")
+    assert as_job(lambda: copy.land(0.0))
     assert describe(Path(copy.location)) == describe(tree)
     assert harm or Path(copy.location, "0", early[0].name).stat().st_ino == inode
 
@@ -294,7 +318,8 @@ def test_the_replica_of_an_old_store_is_adopted_where_it_lies(
     original: Copy, target: DiskStore, tmp_path: Path
 ) -> None:
     """A replica is a plain tree in either format."""
-    assert (old := fill(target.create(original.manifest), original)).land(0.0)
+    old = fill(target.create(original.manifest), original)
+    assert old.land(0.0)
     with open_store(tmp_path / "new", [tmp_path / "target" / "replicas"]) as store:
         adopted = store.publish(old.location, original.stored.dataset.name, CHUNK_BYTES)
         assert (adopted.stored, adopted.location) == (original.stored, old.location)

@@ -52,7 +52,7 @@ class DiskCopy(HeldChunks):
 
     def recheck(self) -> None:
         with self._alone():
-            if self._held.in_tree and len(self._home.trees) == 1 and self._is_untouched():
+            if self._held.in_tree and self._is_steward and len(self._home.trees) == 1 and self._is_untouched():
                 self._verify(self._held.in_parts | self.unreadable)
             else:
                 self._verify(self.dataset.whole)
@@ -80,8 +80,10 @@ class DiskCopy(HeldChunks):
                 self._long_job.release()
 
     def _verify(self, chunks: Chunks) -> None:
+        if self._store.mover:
+            self.reload()
         self._verify_parts(chunks)
-        if self._home.tree is None:
+        if self._home.tree is None or not self._is_steward:
             return
         gone = self.has_replica and not self._home.tree.exists()
         if gone and self._home.originals:
@@ -113,6 +115,8 @@ class DiskCopy(HeldChunks):
             sync_path(Path(tree.location).parent)
         with self._lock:
             self.check_in_use()  # or a removal would pass for damage
+            if fence := self._store.fence:
+                fence.check()
             cut_short = self._landing.is_set()
             good = 0 if cut_short else chunks & ~damaged
             before = self._held.in_tree, self._flawed, self._fingerprint
@@ -139,7 +143,8 @@ class DiskCopy(HeldChunks):
         """A chunk that was given up is held again if it is good now, and is not being written."""
         self._parts.look_for_changes(self._held.in_parts)
         given_up = self.unreadable & chunks
-        self._discard(self._damaged_in_parts(members(self._held.in_parts & chunks), self._landing.is_set))
+        damaged = self._damaged_in_parts(members(self._held.in_parts & chunks), self._landing.is_set)
+        self._discard(damaged, staged_only=True)
         for chunk in members(given_up) if self._parts.staging else ():
             if self._landing.is_set():
                 break
@@ -215,7 +220,7 @@ class DiskCopy(HeldChunks):
         self._parts.look_for_changes(self.dataset.whole)
         with_holes, as_of_ns = self._parts.inspect()
         if damaged := self._check_again(with_holes, check_s):
-            self._discard(damaged)
+            self._discard(damaged, staged_only=True)
             return
         self._home.name = self._store.claim_name(self)
         if url := self._home.url:
@@ -256,7 +261,7 @@ class DiskCopy(HeldChunks):
             self._parts.look_for_changes(chunks)
             if not (damaged := self._damaged_in_parts(members(chunks & self._held.in_parts))):
                 raise
-            self._discard(damaged)
+            self._discard(damaged, staged_only=True)
 
     def _note_fingerprint(self) -> None:
         if (tree := self._home.tree) and self.stored.landed:
@@ -270,6 +275,8 @@ class DiskCopy(HeldChunks):
         tree, staging = self._home.tree, self._parts.staging
         if not (self.has_replica and isinstance(tree, FolderTree) and staging and self._held.in_tree):
             return False
+        if not self._is_steward:
+            raise Overtaken("another mover is the steward")
         if self._home.originals or tree.fingerprint() is None or self._store.claim_name(self) != self._home.name:
             return False
         if not self._is_untouched():
@@ -326,7 +333,7 @@ class DiskCopy(HeldChunks):
                 fingerprint = replica.fingerprint()
                 if not self._damaged_among(members(whole), replica):
                     break
-            self._discard(self._damaged_in_parts(members(whole)))
+            self._discard(self._damaged_in_parts(members(whole)), staged_only=True)
             if self._held.in_parts != whole:
                 return
         else:

@@ -94,7 +94,7 @@ class HeldChunks:
         self._parts.suspect(self._held.in_parts)
         self._parts.sync_marks()
         sync_path(self.folder / "held")  # the last run may have been killed between writing it and syncing it
-        if self.stored.landed:
+        if self.stored.landed and self._is_steward:
             self._drop_parts()
 
     def reload(self) -> None:
@@ -203,6 +203,11 @@ class HeldChunks:
         if self._retired:
             raise Overtaken("the dataset has just been removed")
 
+    @property
+    def _is_steward(self) -> bool:
+        """Only that mover may judge a tree, or take a folder away."""
+        return self._store.fence is None or self._store.fence.is_held
+
     def _in_blocks(self, size_bytes: int) -> int:
         return size_bytes + -size_bytes % self._block_bytes
 
@@ -230,7 +235,8 @@ class HeldChunks:
         self._unreadable &= ~chunks
         self._held = Held(self._held.in_parts | chunks, self._held.in_tree)
 
-    def _discard(self, chunks: Chunks) -> None:
+    def _discard(self, chunks: Chunks, *, staged_only: bool = False) -> None:
+        """Damage in the staging folder says nothing of the tree: another mover may just have landed it."""
         if not chunks:
             return
         with self._lock:
@@ -238,10 +244,11 @@ class HeldChunks:
             if self._store.mover:
                 self.reload()
             in_parts, in_tree = self._held
-            self._held = Held(in_parts & ~chunks, in_tree & ~chunks)  # even if the disk refuses to note it
+            lost_in_tree = 0 if staged_only else in_tree & chunks
+            self._held = Held(in_parts & ~chunks, in_tree & ~lost_in_tree)  # even if the disk refuses to note it
             if in_parts & chunks:
                 self._parts.unmark(chunks)
-            if in_tree & chunks:
+            if lost_in_tree:
                 self._save(self._held.in_tree)
 
     def _damaged_among(
@@ -308,7 +315,7 @@ class HeldChunks:
         self._held = Held(0, self._held.in_tree)
         for folder in self._parts.folders():
             with self._scratch() as scrap:
-                move_folder(folder, scrap)
+                move_folder(folder, fence.through(scrap) if (fence := self._store.fence) else scrap)
                 delete_tree(scrap)
 
     def _save(self, in_tree: Chunks, *, sync: bool = True) -> None:
