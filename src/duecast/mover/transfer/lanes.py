@@ -30,15 +30,15 @@ from duecast.model.errors import Invalid
 from duecast.mover.protocol import FRAME_HEADER, MAX_FRAME_BYTES, TEST_LOAD, Ask, Frame
 from duecast.mover.state_machine.outlet import Drop, Grant
 from duecast.mover.state_machine.packets import Packets
-from duecast.mover.storage.interface import Damaged, Sink, Source
+from duecast.mover.storage.interface import Damaged, Overtaken, Sink, Source
 from duecast.mover.transfer.wire import Wire
 from duecast.mover.workers import Channel
 from duecast.net import tls
 
 MAX_COMMITS = 64
 """With this many chunks waiting to be synced, a lane is not read until the disk has caught up."""
-MAX_READS = 4
-"""Under way at once for a lane: of the chunk that it sends, of the next, and of any that were dropped."""
+MAX_READS, MAX_DROPPED_READS = 64, 4
+"""A read cannot be stopped. With so many of a dataset still under way for asks that were dropped, it is refused."""
 SCRATCH_BYTES = 16 << 20
 _HEADER_BYTES = FRAME_HEADER.size
 _NOT_NOW = ssl.SSLWantReadError, ssl.SSLWantWriteError
@@ -302,6 +302,7 @@ class SendingLane(_Lane):
         super().__init__(terms)
         self._grants: deque[Grant] = deque()
         self._readers: dict[int, _Reader] = {}
+        self._dropped: list[tuple[str, Future[bytes | None]]] = []
         self._free: deque[_Stream] = deque()
         self._delay_s = 0.0  # by which the network has put it behind its grants
         self._held_up, self._reading_s = False, 0.0
@@ -309,11 +310,15 @@ class SendingLane(_Lane):
     def _take(self, message: Read | Grant | Drop) -> None:
         match message:
             case Read(ask):
-                self._readers[ask.serial] = _Reader(message, self._threads, self._bell.ring)
+                self._dropped = [(dataset, read) for dataset, read in self._dropped if not read.done()]
+                if sum(dataset == ask.dataset for dataset, _ in self._dropped) < MAX_DROPPED_READS:
+                    self._readers[ask.serial] = _Reader(message, self._threads, self._bell.ring)
+                else:
+                    self._channel.send(Unserved(ask, Overtaken("its earlier reads have not ended")))
             case Grant():
                 self._grants.append(message)
             case Drop(_, serial) if reader := self._readers.pop(serial, None):
-                reader.next.cancel()
+                self._dropped.append((reader.ask.dataset, reader.next))
 
     def _run(self) -> None:
         self._free.extend(self._streams.values())
