@@ -84,6 +84,11 @@ def spread(tasks: Iterable[Callable[[], _T]], where: Where, step_bytes: int = BU
     if where == Where.HERE or job is None or job.workers is None:
         yield from (task() for task in tasks)
         return
+    tasks = iter(tasks)
+    while where == Where.PROCESSES and not job.workers.is_ready():  # nobody has booked the time to start them
+        if (task := next(tasks, None)) is None:
+            return
+        yield task()
     call = job.workers.call if where == Where.PROCESSES else lambda task: task()
     begun, running, narrow_until_s = deque[Future[tuple[_T, float]]](), set[Future[tuple[_T, float]]](), 0.0
     began_s, busy_s, all_cores = time.monotonic() - job.waited_s, 0.0, cores()

@@ -225,6 +225,7 @@ class Workers:
         self._server: tuple[subprocess.Popen[bytes], socket.socket] | None = None
         self._idle: list[_SocketChannel] = []
         self._calls = threading.Semaphore(cores())
+        self._first_call: threading.Thread | None = None
 
     async def start(
         self, work: Work, sockets: list[socket.socket], on_event: Callable[[Any], None], *, apart: bool
@@ -270,6 +271,19 @@ class Workers:
         """Starts the fork server, whose imports take a while, ahead of need."""
         with self._lock:
             self._server_line()
+
+    def is_ready(self) -> bool:
+        """Whether a call would begin at once. Asking starts the fork server, whose imports take a second or more."""
+
+        def call() -> None:
+            with suppress(OSError):
+                self.call(int)
+
+        with self._lock:
+            if self._first_call is None:
+                self._first_call = threading.Thread(target=call, name="worker", daemon=True)
+                self._first_call.start()
+            return not self._first_call.is_alive()
 
     def close(self) -> None:
         """Kills every process."""

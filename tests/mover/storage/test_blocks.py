@@ -62,6 +62,8 @@ def sharers(tmp_path: Path) -> Iterator[tuple[DiskStore, DiskStore]]:
 def as_job(work: Callable[[], _T]) -> _T:
     """As a mover runs it, with worker processes."""
     with closing(Workers()) as workers, closing(Scheduler(Turns(lambda _: 0.0, 60), workers)) as scheduler:
+        while not workers.is_ready():
+            time.sleep(0.01)
         return asyncio.run(scheduler.run(work, "promised"))
 
 
