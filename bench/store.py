@@ -59,7 +59,7 @@ async def publish(bench: Bench, size_gb: int) -> None:
         list(pool.map(lambda path: write_noise(path, size_gb * 10**9 // FILES), paths))
     os.sync()
     async with bench.running() as rig:
-        for run in range(RUNS):
+        for run in range(RUNS + 1):  # the first also starts the worker processes
             took_s = []
             for yardstick in hash_mapped, hash_read:
                 start_s = time.monotonic()

@@ -70,8 +70,6 @@ def give_way(step_bytes: int = 0) -> None:
 
 class Where(Enum):
     HERE = auto()
-    THREADS = auto()
-    """For tasks that spend their time outside the interpreter."""
     PROCESSES = auto()
 
 
@@ -85,11 +83,10 @@ def spread(tasks: Iterable[Callable[[], _T]], where: Where, step_bytes: int = BU
         yield from (task() for task in tasks)
         return
     tasks = iter(tasks)
-    while where == Where.PROCESSES and not job.workers.is_ready():  # nobody has booked the time to start them
+    while not job.workers.is_ready():  # nobody has booked the time to start them
         if (task := next(tasks, None)) is None:
             return
         yield task()
-    call = job.workers.call if where == Where.PROCESSES else lambda task: task()
     begun, running, narrow_until_s = deque[Future[tuple[_T, float]]](), set[Future[tuple[_T, float]]](), 0.0
     began_s, busy_s, all_cores = time.monotonic() - job.waited_s, 0.0, cores()
 
@@ -110,7 +107,7 @@ def spread(tasks: Iterable[Callable[[], _T]], where: Where, step_bytes: int = BU
                 narrow_until_s = math.inf
             give_way(step_bytes)
             narrow_until_s = min(narrow_until_s, time.monotonic() + NARROW_S)
-            begun.append(pool.submit(call, partial(_timed_task, task)))
+            begun.append(pool.submit(job.workers.call, partial(_timed_task, task)))
             running.add(begun[-1])
         while begun:
             yield take()

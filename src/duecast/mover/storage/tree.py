@@ -25,8 +25,8 @@ from duecast.mover.storage.links import confine
 
 TASK_BLOCKS = 16
 """One task hashes so many blocks."""
-MANY_BYTES = 1 << 25
-"""Hashing more than this is worth several threads."""
+MANY_BYTES = 1 << 27
+"""Hashing more than this is worth starting other processes for."""
 
 
 def where_to_hash(layout: Layout, size_bytes: int, place: object) -> Where:
@@ -35,7 +35,7 @@ def where_to_hash(layout: Layout, size_bytes: int, place: object) -> Where:
         return Where.HERE
     if isinstance(place, Tree) and where_for(layout) == Where.PROCESSES:
         return Where.PROCESSES
-    return Where.THREADS if size_bytes > MANY_BYTES else Where.HERE
+    return Where.PROCESSES if size_bytes > MANY_BYTES else Where.HERE
 
 
 def names_of(path: Path) -> Names:
