@@ -51,9 +51,12 @@ class Builder:
 
     def unpack(self, held: Chunks) -> None:
         """Creates the small files of each page whose blocks are among these chunks."""
-        needs = ((page, self._manifest.chunks_of_pack(page.pack_offset, page.pack_bytes)) for page in self._pages)
-        ready = [(page, chunks) for page, chunks in needs if page not in self._unpacked and not chunks & ~held]
-        tasks = (partial(self._tasks.unpack, page, [*map(self._manifest.chunk, members(on))]) for page, on in ready)
+        ready = []
+        for page in itertools.filterfalse(self._unpacked.__contains__, self._pages):
+            give_way()
+            if not (chunks := self._manifest.chunks_of_pack(page.pack_offset, page.pack_bytes)) & ~held:
+                ready.append((page, members(chunks)))
+        tasks = (partial(self._tasks.unpack, page, [*map(self._manifest.chunk, on)]) for page, on in ready)
         for (page, _), (stamp, size_bytes) in zip(ready, self._run(tasks), strict=True):
             self._unpacked[page] = stamp
             self.space = Space(self.space.size_bytes + size_bytes, self.space.inodes + page.entries - page.large_files)
