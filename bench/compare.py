@@ -30,7 +30,7 @@ SUITES: dict[str, Suite] = {
         for name in ("steady", "overload", "urgent", "thousand")
         for seed in SEEDS
     }
-    | {f"overload/{seed}": [*TREES, "Duecast with prices"] for seed in SEEDS},
+    | {f"overload/{seed}": [*TREES, "Duecast with an urgent share"] for seed in SEEDS},
     "first-hours": {
         f"{name}/{seed}/{hours}": ALL
         for name, hours in (("steady", 6), ("overload", 6), ("thousand", 1))

@@ -17,7 +17,7 @@ from bench.workloads import workload
 
 CONTENDERS: dict[str, Contender] = {
     "Duecast": play_duecast,
-    "Duecast with prices": partial(play_duecast, congestion_prices=True),
+    "Duecast with an urgent share": partial(play_duecast, urgent_share=0.2),
     "DaRTree": partial(play, DaRTree),
     "DDCCast": partial(play, DDCCast),
     "DCCast": partial(play, DCCast),

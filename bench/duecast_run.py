@@ -9,8 +9,8 @@ from duecast.model.settings import Policy
 from duecast.simulator.summary import simulate
 
 
-def play_duecast(scenario: Scenario, *, congestion_prices: bool = False) -> Outcome:
-    settings = replace(scenario.settings(), policy=Policy(congestion_prices=congestion_prices))
+def play_duecast(scenario: Scenario, *, urgent_share: float = 0.0) -> Outcome:
+    settings = replace(scenario.settings(), policy=Policy(urgent_share=urgent_share))
     summary, history = simulate(scenario, settings)
     if summary.missed_destinations:
         raise Infeasible(f"{summary.missed_destinations} promised destinations were missed")

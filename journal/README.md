@@ -2,7 +2,7 @@
 
 One file for each key decision: the problem and how we knew, the options with their numbers, the choice, and the wrong
 guesses. Most figures were taken on one 32-core machine that other work kept busy; each entry says where it matters.
-The *referee* is a checker of histories that was written independently of Duecast, and is not in this repository.
+The *referee* is a checker of histories that was written independently of Duecast, and is kept unchanged as `bench/referee.py`.
 
 ## The first version
 
@@ -23,6 +23,8 @@ Simulated, seed 1, in on-time destination-PB:
 
 | | |
 |---|---|
+| [plain-planner.md](plain-planner.md) | What each mechanism was worth on whole runs, what was deleted, and one budget for each search |
+| [urgent-share.md](urgent-share.md) | Keeping room for urgent copies: a fixed share, a learned one, and repacking |
 | [hops.md](hops.md) | How the plan accounts for the time a hop takes: rounds within a slot |
 | [bookings.md](bookings.md) | What a plan is made of |
 | [trees.md](trees.md) | Steiner trees by dual ascent, against the known optima |

@@ -32,6 +32,7 @@ def test_the_documented_example_is_in_order(shell: Shell) -> None:
         ("ctl1.example.net:7380", "ctl1.example.net:7400", "listen on ctl1.example.net:7400", Exit.ERROR),
         ('sha256 = "', 'sha256 = "duecast_', "alice cannot sign in", Exit.ERROR),
         ('chunk = "1GB"', 'chunk = "10GB"', "make it 1.5 GB or less", Exit.OK),
+        ("[policy]", "[policy]\ncongestion_prices = true", "congestion_prices has no effect", Exit.OK),
         ('a = "fra"\nb = "nyc"', 'a = "fra"\nb = "lon"', "only one link reaches nyc", Exit.OK),
     ],
 )

@@ -35,3 +35,9 @@ def test_a_mistake_names_its_field(tmp_path: Path, right: str, wrong: str, field
     with pytest.raises(Invalid) as raised:
         load_cluster(path)
     assert field in raised.value.problem
+
+
+def test_settings_that_no_longer_exist_are_accepted_and_change_nothing(tmp_path: Path) -> None:
+    text = EXAMPLE.read_text().replace("[settings]", "[settings]\nelbow_room = 0.05")
+    (path := tmp_path / "cluster.toml").write_text(text.replace("[policy]", "[policy]\ncongestion_prices = true"))
+    assert load_cluster(path).settings == load_cluster(EXAMPLE).settings

@@ -1,18 +1,24 @@
 """Each compiled kernel against an obvious slow version."""
 
+import random
 from itertools import combinations, pairwise
 
 import numpy as np
+import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from duecast.model.chunks import span
+from duecast.model.settings import Settings
+from duecast.model.topology import Link, Site, Topology
+from duecast.planner.graph.backbone import Backbone
 from duecast.planner.graph.flows import short_site, smallest_cuts
 from duecast.planner.graph.steiner import make_graph
 from duecast.planner.kernel import Ints
 from duecast.planner.routing.stripes import book_late, carry, numbered
 from duecast.planner.timetable.plans import Plan, in_order
 from duecast.planner.timetable.reconcile import reconcile
+from duecast.planner.timetable.table import BLOCK_ROUNDS, Limit, Timetable, earliness, free_bytes
 
 SITES, CHUNKS = 5, 12
 ENDS = [ends for a, b in combinations(range(SITES), 2) for ends in ((a, b), (b, a))]
@@ -133,3 +139,31 @@ def test_the_smallest_cut_is_the_smallest_of_all(free: list[int], enough: int) -
     )
     found = set(np.flatnonzero(short_site(GRAPH, np.array(free), np.arange(SITES) == 0, wanted, enough, True)).tolist())
     assert found in ([inside for inside in sets if inside & {3, 4} and into(inside) < enough] or [set()])
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_the_summaries_of_the_timetable_follow_every_change(seed: int) -> None:
+    rng, backbone = random.Random(seed), Backbone(Topology((Site("a"), Site("b")), (Link("a", "b", 800),)))
+    timetable, links, now = Timetable(backbone, Settings(slot_s=4, chunk_bytes=10, payload_share=1), 5), np.arange(2), 5
+    for _ in range(300):
+        now += rng.random() < 0.2
+        first = now + rng.randrange(100)
+        timetable.cover(now, end := first + rng.randrange(200))
+        if rng.random() < 0.05:
+            timetable.set_rates(rng.randrange(2), ((0.0, 800), (float(first), rng.choice([0, 400, 800]))))
+        rounds = range(start := rng.randint(first, end), rng.randint(start, end))
+        link = rng.randrange(2)
+        added = np.array([[link, round_, 0, 1] for round_ in rounds], np.int64).reshape(-1, 4)
+        timetable.add(added, rng.choice([-30, -7, 7, 30]))
+
+        window, chunk_bytes = timetable.window(first, end, rng.choice(list(Limit))), rng.choice([1, 10, 25])
+        gaps = (window.limit[window.pattern] - window.booked)[:2, first - window.origin : end - window.origin]
+        gaps *= gaps >= chunk_bytes
+        assert free_bytes(window, links, chunk_bytes).tolist() == gaps.sum(axis=1).tolist()
+        assert timetable.link_bytes.tolist() == timetable.booked[:2].sum(axis=1).tolist()
+        assert timetable.round_bytes.tolist() == timetable.booked[:2].sum(axis=0).tolist()
+
+        wanted_bytes, width = 300 * chunk_bytes, max(1, end - first)
+        taken = np.diff(np.minimum(wanted_bytes, gaps[:, ::-1].cumsum(axis=1)), prepend=0)
+        exact = (taken @ np.arange(end - first) / width + wanted_bytes - taken.sum(axis=1)) / wanted_bytes
+        assert earliness(window, links, chunk_bytes, 300) == pytest.approx(exact, abs=BLOCK_ROUNDS / 2 / width)

@@ -7,7 +7,7 @@ import pytest
 from bench.exact_tree import cheapest_cost
 from duecast.planner.graph.steiner import FAR, Graph, hops_from, make_graph, steiner_tree
 from duecast.planner.graph.steiner.ascent import dual_ascent, earliest_paid
-from duecast.planner.graph.steiner.forest import Task, plant, survey
+from duecast.planner.graph.steiner.forest import Task, measure, new_forest
 from duecast.planner.graph.steiner.graph import pop, push
 from duecast.planner.graph.steiner.search import complete, make_labels, reconnect
 from duecast.planner.kernel import Bools, Floats, Ints
@@ -104,12 +104,12 @@ def test_every_move_lowers_the_cost_and_keeps_every_target_within_the_limit() ->
         task = Task(
             graph, weight, hops_from(graph, weight, holders), wanted, np.flatnonzero(wanted & ~holders), max_depth
         )
-        forest, labels = plant(np.full(len(holders), -1)), make_labels(graph)
+        forest, labels = new_forest(np.full(len(holders), -1)), make_labels(graph)
         complete(task, forest, labels, True)
-        _, cost = survey(task, forest)
+        _, cost = measure(task, forest)
         for target in task.targets:
             if reconnect(task, forest, labels, target):
-                before, (count, cost) = cost, survey(task, forest)
+                before, (count, cost) = cost, measure(task, forest)
                 tree = forest.parent[forest.order[:count]]
                 check_forest(graph, holders, wanted, max_depth, tree)
                 assert cost == pytest.approx(weight[tree].sum())

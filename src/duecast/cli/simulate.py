@@ -17,6 +17,12 @@ if TYPE_CHECKING:
     from duecast.simulator.summary import Summary
 
 
+def _retired(_: click.Context, option: click.Parameter, value: object) -> None:
+    """Older scripts may still pass these options."""
+    if value:
+        click.echo(f"{option.opts[0]} has no effect any more.", err=True)
+
+
 @click.command()
 @click.argument("file", metavar="SCENARIO", type=EXISTING_FILE)
 @click.option("--history", type=click.File("wb", lazy=False), help="Write what happened here, for `duecast audit`.")
@@ -29,11 +35,11 @@ if TYPE_CHECKING:
     help="Run it again with this link added, or at this rate, and compare. May be repeated.",
 )
 @click.option("--reserve", type=float, help="The share of each link that is never promised.")
-@click.option("--elbow-room", type=float, hidden=True, expose_value=False)  # no effect; older scripts pass it
+@click.option("--elbow-room", type=float, hidden=True, expose_value=False, callback=_retired)
 @click.option("--rounds", type=int, help="Rounds in a slot.")
 @click.option("--chunk", metavar="SIZE", help="Default: a hundredth of what the slowest link carries in a slot.")
 @click.option("--space", metavar="SIZE", help="What each site may store. Replicas then go when their request is over.")
-@click.option("--congestion-prices", is_flag=True, help="Policy: refuse copies that use congested links poorly.")
+@click.option("--congestion-prices", is_flag=True, hidden=True, expose_value=False, callback=_retired)
 @click.option("--urgent-share", default=0.0, help="Policy: keep this share of each link for copies due within 3 h.")
 @json_option
 def simulate(
@@ -64,11 +70,9 @@ def simulate(
         report.write(render([Run(*each) for each in results]))
 
 
-def _settings(
-    scenario: Scenario, chunk: str | None, congestion_prices: bool, urgent_share: float, **given: float | None
-) -> Settings:
+def _settings(scenario: Scenario, chunk: str | None, urgent_share: float, **given: float | None) -> Settings:
     given["chunk_bytes"] = parse_size_bytes(chunk, "--chunk") if chunk else None
-    policy = Policy(congestion_prices=congestion_prices, urgent_share=urgent_share)
+    policy = Policy(urgent_share=urgent_share)
     return replace(scenario.settings(), policy=policy, **{k: v for k, v in given.items() if v is not None})
 
 

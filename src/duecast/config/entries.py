@@ -34,6 +34,7 @@ class SettingsEntry(_Entry, frozen=True):
 
 class PolicyEntry(_Entry, frozen=True):
     congestion_prices: bool = False
+    """Has no effect any more. It is accepted so that older files still load."""
     urgent_share: float = 0.0
     urgent_within: str = "3h"
     quotas: dict[str, str] = {}

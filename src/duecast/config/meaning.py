@@ -51,7 +51,6 @@ def scrub_period_s(site: SiteEntry, field: str) -> float:
 
 def _policy(entry: PolicyEntry) -> Policy:
     return Policy(
-        congestion_prices=entry.congestion_prices,
         urgent_share=entry.urgent_share,
         urgent_s=parse_duration_s(entry.urgent_within, "policy.urgent_within"),
         quota_bytes={name: parse_size_bytes(size, f"policy.quotas.{name}") for name, size in entry.quotas.items()},

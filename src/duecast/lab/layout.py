@@ -188,10 +188,9 @@ class Blueprint(NamedTuple):
         policy = self.settings.policy
         quotas = {tenant: f"{size_bytes}B" for tenant, size_bytes in policy.quota_bytes.items()}
         return config.PolicyEntry(
-            policy.congestion_prices,
-            policy.urgent_share,
-            f"{policy.urgent_s:f}s",
-            quotas,
+            urgent_share=policy.urgent_share,
+            urgent_within=f"{policy.urgent_s:f}s",
+            quotas=quotas,
             max_active=policy.max_active,
             max_datasets=policy.max_datasets,
         )

@@ -49,8 +49,8 @@ class Dataset(Struct, frozen=True, gc=False):
         return f"{self.name}@{self.id[:12]}"
 
     def bytes_in(self, chunks: Chunks) -> int:
-        short_by = self.chunks * self.chunk_bytes - self.size_bytes
-        return chunks.bit_count() * self.chunk_bytes - (short_by if chunks.bit_length() == self.chunks else 0)
+        beyond_the_end = chunks.bit_length() * self.chunk_bytes - self.size_bytes
+        return chunks.bit_count() * self.chunk_bytes - (beyond_the_end if beyond_the_end > 0 else 0)
 
 
 def chunk_bytes_for(size_bytes: int, preferred_bytes: int) -> int:

@@ -13,12 +13,8 @@ MESSAGES_PER_S = 500
 class Policy(Struct, frozen=True, kw_only=True):
     """Reasons to refuse a request that fits. By default there are none."""
 
-    congestion_prices: bool = False
-    """Refuse a copy whose share of congested links would deliver more if it went to others."""
     urgent_share: float = 0.0
-    """Of each link over the next `urgent_s`, this much is only for copies that are due within that time."""
-    learned_share: float = 0.0
-    """Instead, keep this many times the share of each link that urgent requests have lately asked for."""
+    """This share of what each link carries in `urgent_s` is kept for copies that are due within that time."""
     urgent_s: float = 3 * 3600.0
     quota_bytes: dict[str, int] = {}
     """For each tenant, the most size times destinations that may be promised and not yet landed. `*` is any other."""

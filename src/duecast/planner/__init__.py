@@ -1,1 +1,1 @@
-"""The timetable, and the decisions about it: admit, repair, fill, explain. No I/O."""
+"""The timetable, and the three jobs that are done with it: admission, repair and backfill. No I/O."""

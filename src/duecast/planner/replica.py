@@ -17,7 +17,7 @@ from duecast.model.topology import Topology
 from duecast.planner.state import Planner, Touched
 from duecast.planner.timetable.plans import Holdings, Promise
 
-SHARED = ("down", "urgent_demand")
+SHARED = ("down",)
 """The attributes of a planner that are small enough to be copied whole whenever one of them has changed."""
 SLICE = 100
 """The promises or the datasets in one slice of a snapshot."""

@@ -1,6 +1,6 @@
 """What the planner knows, and the one way to change it: a draft, which is kept whole or undone whole.
 
-Between drafts the timetable holds a checked plan for every promise. Admission, repair and improvement are functions
+Between drafts the timetable holds a checked plan for every promise. Admission, repair and backfill are functions
 over this state, in modules of their own.
 """
 
@@ -92,8 +92,6 @@ class Planner:
         self.plans: dict[str, DatasetPlans] = {}
         """For each dataset, the promises that have a plan in the timetable, those of open drafts included."""
         self.disks = Disks(topology, self.backbone.heads, self.plans, self.holdings, self.landed)
-        self.urgent_demand = np.zeros(self.timetable.links)
-        """The bytes that urgent requests asked of each link, each weighted by how recent it was."""
         self.changed: dict[Promise, None] = {}
         """Promises whose plan has changed, in order, until the caller has saved them."""
         self.now_s = now_s
@@ -101,7 +99,7 @@ class Planner:
         """None unless the planner has replicas."""
         self._sandboxed: dict[Promise, Plan] | None = None
         self.rejected_plans = 0
-        """By the checker. Anything but zero is a fault in the search."""
+        """How many plans the checker has rejected. Anything but zero is a bug in the search."""
         self._drafts: list[Draft] = []
         self.now_round = self.first_round = 0
         """The round that is running, and the first that can still be booked."""
@@ -245,6 +243,10 @@ class Planner:
         self.timetable.cover(self.now_round, promise.end_round)
         plan, promise.plan = promise.plan, NO_PLAN
         self._swap(promise, replace(plan) if plan is NO_PLAN else plan)  # with no bookings it still claims space
+        self.register(promise)
+
+    def register(self, promise: Promise) -> None:
+        """List a promise whose plan is in the timetable already."""
         self.promises[promise.id] = promise
 
     def withdraw(self, promise: Promise) -> None:
@@ -326,14 +328,14 @@ class Planner:
         *,
         via_down_sites: bool = False,
         delay: int = 0,
-        polish: bool = True,
+        rough: bool = False,
     ) -> Router:
         """A search for this promise, which leaves the next `delay` rounds alone."""
         window, prices = self.window(promise.end_round, limit, delay), self.prices()
         tolls = np.where(self.closed_links(promise, via_down_sites=via_down_sites), np.inf, prices.scarcity)
         if via_down_sites:
             tolls[self._links_from_down_sites()] *= DOWN_SITE_TOLL
-        return Router(self.backbone, self.timetable, window, tolls, prices, budget, polish=polish)
+        return Router(self.backbone, self.timetable, window, tolls, prices, budget, rough=rough)
 
     def prices(self) -> Prices:
         return current_prices(self.timetable, self.first_round)

@@ -31,14 +31,8 @@ def test_a_share_is_kept_for_urgent_copies() -> None:
     stage.promise("a", "b", 400, 120)
 
 
-def test_congestion_prices_give_a_scarce_link_to_the_copy_with_more_destinations() -> None:
-    for prices in False, True:
-        stage = Stage("a-b b-c b-d b-e b-f b-g b-h", policy=Policy(congestion_prices=prices))
-        stage.promise("a", "b", 50_000, 8000)
-        stage.wait(40 * 36)
-        narrow = stage.ask("a", "b", 100, 8000)
-        if prices:
-            assert "above all a-b, are congested" in refused_by_policy(narrow)
-        else:
-            assert narrow.state == "active"
-        stage.promise("a", "b c d e f g h", 100, 8000)
+def test_the_later_hours_do_not_sell_out_while_urgent_copies_have_taken_the_next_ones() -> None:
+    stage = Stage("a-b", policy=Policy(urgent_share=0.5, urgent_s=100))
+    stage.promise("a", "b", 800, 120)
+    assert "50% of link a-b is kept" in refused_by_policy(stage.ask("a", "b", 401, 220))
+    stage.promise("a", "b", 400, 220)

@@ -50,6 +50,10 @@ def _mistakes(cluster: Cluster) -> Iterator[str]:
 
 def _risks(cluster: Cluster) -> Iterator[str]:
     file, settings = cluster.file, cluster.settings
+    if file.settings.elbow_room:
+        yield "settings.elbow_room has no effect any more; every request is held to settings.reserve"
+    if file.policy.congestion_prices:
+        yield "policy.congestion_prices has no effect any more"
     if len(file.controllers) == 1:
         yield "there is one controller, so nobody answers while it is down"
     if 0 < len(file.ledger.members) < 3:

@@ -28,7 +28,7 @@ from duecast.model.settings import Policy
 from duecast.model.units import as_datetime, format_size, format_time
 from duecast.planner.admission.cuts import Cut, CutProof, must_cross_bytes
 from duecast.planner.admission.decide import Verdict, admit, asap, delayed, offer_fewer, offer_later
-from duecast.planner.admission.policies import note_request, objection
+from duecast.planner.admission.policies import objection
 from duecast.planner.admission.rebook import rebook
 from duecast.planner.budget import Budget
 from duecast.planner.state import Planner, Proposal
@@ -88,8 +88,6 @@ class Answers:
     def answer(self, ask: Ask, tenant: str) -> Task[Yes | Refusal]:
         """With a yes the planner has the promise, under the next request's id, unless it is for a quote."""
         planner = self._planner
-        if planner.settings.policy.learned_share and ask.source is None:
-            note_request(planner, _Inquiry(planner, ask).promise)
         for _ in range(MAX_SEARCHES):
             claimed_round = yield from self._wait_for_repairs()
             if refusal := over_quota(ask, tenant, planner.settings.policy, self._requests.owed_bytes):
@@ -143,7 +141,7 @@ class Answers:
                     and not objection(planner, promise)
                 )
             if draft.kept:
-                planner.promises[promise.id], promise.reviewed_round = promise, planner.now_round
+                planner.register(promise)
                 return True
         return False
 

@@ -14,7 +14,7 @@ from duecast.planner.state import Planner
 
 DAY_S = 86400
 SURE_LOSS = 0.85
-"""A measurement below this share of the declared rate lowers it. The default reserve absorbs anything less."""
+"""A measurement below this share of the declared rate lowers it. A smaller loss cannot be told from noise."""
 SURE_GAIN = 1.1
 
 

@@ -21,7 +21,7 @@ from duecast.model.errors import Invalid, Unavailable
 from duecast.model.units import as_datetime, format_rate, format_time
 from duecast.planner.budget import Budget
 from duecast.planner.kernel import Bools
-from duecast.planner.repair.replan import SEARCH_WORK, crossing, is_overbooked, overbooked_cells, rebook
+from duecast.planner.repair.replan import SEARCH_WORK, crossing, is_overbooked, overbooked_cells, repair_promise
 from duecast.planner.state import Planner, Proposal
 from duecast.planner.timetable.plans import Promise
 from duecast.planner.timetable.table import Limit
@@ -190,8 +190,8 @@ class _Trial:
         self._moves += 1
         planner, served = self._planner, promise.plan.served
         return (
-            rebook(planner, promise, served, Limit.BOOKABLE, unstoppable(self._should_stop)) is None
-            or rebook(planner, promise, served, self._limit, rerouting, reroute=True) is None
+            repair_promise(planner, promise, served, Limit.BOOKABLE, unstoppable(self._should_stop)) is None
+            or repair_promise(planner, promise, served, self._limit, rerouting, reroute=True) is None
         )
 
     def earliest_start_s(self, wanted: Declaration) -> float:

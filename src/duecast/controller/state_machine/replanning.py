@@ -14,7 +14,6 @@ from duecast.controller.state_machine.requests import Requests
 from duecast.controller.state_machine.sites import Sites
 from duecast.controller.state_machine.tasks import Found, Search, ShouldStop, Task, search, unstoppable
 from duecast.planner.backfill.fetches import Backfill, backfill, claim_space
-from duecast.planner.repair.repack import improve
 from duecast.planner.repair.replan import (
     find_damaged,
     is_hopeless,
@@ -116,8 +115,6 @@ class Replanner:
         yield None
         if routine:
             self._requests.forget_old(planner.now_s)
-            if planner.prices().congestion > 0.2 and not self.repairing:
-                yield from self._commit_steps(Search[None](_improve), Limit.BOOKABLE)
 
     def _repair(self) -> Task[None]:
         planner, faults, losses = self._planner, self._faults, self._requests.losses
@@ -127,7 +124,7 @@ class Replanner:
         yield from release(planner, self._take_stale(damaged))
         for _ in range(MAX_REPAIRS if find_damaged(planner) else 0):
             repairs = Search[None](partial(_repair, faults > self._faults_repaired))
-            if (yield from self._commit_steps(repairs, Limit.CAPACITY)):
+            if (yield from self._commit_steps(repairs)):
                 break
             self.note_fault()  # so that newcomers stay out of the next one's way
         strained = yield from losses.after_repair()
@@ -155,7 +152,7 @@ class Replanner:
         while self._requests.losses.step():
             yield None
 
-    def _commit_steps(self, search: Search[None], limit: Limit) -> Task[bool]:
+    def _commit_steps(self, search: Search[None]) -> Task[bool]:
         """Commits each step that the search proposes, if it still fits. Returns whether all did."""
         all_fitted, ended = True, False
         while not ended:
@@ -164,7 +161,7 @@ class Replanner:
             if proposal := step.proposal if ended else step:  # its end carries whatever it kept after its last step
                 yield from self._attribute_losses()
                 with self._planner.draft() as draft:
-                    all_fitted &= self._planner.propose(draft, proposal, limit, may_give_up=limit is Limit.CAPACITY)
+                    all_fitted &= self._planner.propose(draft, proposal, Limit.CAPACITY, may_give_up=True)
         return all_fitted
 
     def _backfill(self, began_s: float) -> Task[None]:
@@ -186,10 +183,6 @@ class Replanner:
 
 def _repair(after_fault: bool, planner: Planner, should_stop: ShouldStop) -> Generator[None, None, None]:
     yield from repair(planner, unstoppable(should_stop), after_fault=after_fault)
-
-
-def _improve(planner: Planner, _: ShouldStop) -> Generator[None, None, None]:
-    yield from improve(planner)
 
 
 def _backfill(planner: Planner, _: ShouldStop) -> Generator[None, None, Backfill]:

@@ -19,7 +19,7 @@ from duecast.planner.timetable.plans import Holdings, Promise, after_arrival
 from duecast.planner.timetable.table import Window, free_bytes
 
 MAX_CUTS = 6
-"""Tried for a proof."""
+"""The most cuts that are tried for a proof."""
 _END = attrgetter("end_round")
 
 
@@ -29,7 +29,7 @@ class Cut(NamedTuple):
     free_bytes: int
     needed_bytes: int
     nearest: bool
-    """To a destination. Otherwise it is as near to the holders as it can be."""
+    """Whether the cut is as near to a destination as it can be. Otherwise it is as near to the holders."""
 
 
 class CutProof(NamedTuple):

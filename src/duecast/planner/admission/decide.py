@@ -21,22 +21,22 @@ from duecast.planner.timetable.plans import NO_PLAN, Plan, Promise
 from duecast.planner.timetable.table import Limit
 
 ADMISSION_WORK = 700_000
-"""For one request on an idle backbone: 900 trees on 40 sites, and 36 on 1,000."""
-FADING = 4
-"""The fuller the backbone, the less room there is to reroute into, so that work shrinks by this power of it."""
+"""The budget of one request on an idle backbone. It pays for 900 trees on 40 sites, and 36 on 1,000."""
+HEADROOM_POWER = 4
+"""That work is scaled by this power of the backbone's headroom: on a full one there is nowhere to reroute to."""
 ASAP_WORK, OFFER_WORK = 2_000_000, 100_000
 ASAP_PRECISION, OFFER_PRECISION = 0.02, 0.1
 """How close to the earliest finish the search must come, as a share of the wait."""
 OFFER_DELAY_ROUNDS = 1
 """An offer's plan leaves this many rounds alone, so that it can still be taken a little later."""
 MAX_TRIES = 6
-"""Of sets of destinations, or of cuts that bound the finish."""
+"""The most sets of destinations that an offer tries, and the most cuts that are asked for a bound on the finish."""
 
 
 class Verdict(NamedTuple):
     fits: bool
     objection: str | None = None
-    """Of a policy, to a request that fits."""
+    """Why a policy refuses the request, although it fits."""
     proof: CutProof | None = None
     bottleneck: Cut | None = None
     """The narrowest cut that has too little free as things are booked, if there is one."""
@@ -45,9 +45,7 @@ class Verdict(NamedTuple):
         return self.fits and not self.objection
 
 
-def admit(
-    planner: Planner, promise: Promise, budget: Budget, offered: Plan | None = None, *, dry_run: bool = False
-) -> Verdict:
+def admit(planner: Planner, promise: Promise, budget: Budget, offered: Plan | None = None) -> Verdict:
     """Book a new promise, or leave the timetable exactly as it was. `offered` is a plan that fitted a moment ago."""
     with planner.draft() as draft:
         if offered and planner.still_fits(promise, offered):
@@ -55,20 +53,20 @@ def admit(
         elif not (found := _search(planner, promise, budget)):
             return found
         verdict = Verdict(fits=True, objection=objection(planner, promise))
-        if dry_run or not verdict:
+        if not verdict:
             return verdict
         if not planner.keep(draft):
             return Verdict(fits=False)
-    planner.promises[promise.id], promise.reviewed_round = promise, planner.now_round
+    planner.register(promise)
     return verdict
 
 
 def _search(planner: Planner, promise: Promise, budget: Budget) -> Verdict:
-    budget, whole = budget.part(ADMISSION_WORK * (1 - planner.prices().congestion) ** FADING), promise.dataset.whole
+    budget, whole = budget.part(ADMISSION_WORK * planner.prices().headroom ** HEADROOM_POWER), promise.dataset.whole
     router, has_time = planner.router(promise, budget), not serve(planner, promise, promise.destinations)
     routers = [router]
     if planner.siblings(promise):  # an offer may have moved their plans, which only a search like its own will do again
-        routers.append(planner.router(promise, budget, polish=False))
+        routers.append(planner.router(promise, budget, rough=True))
     if has_time and any(book(planner, promise, whole, each) for each in routers):
         return Verdict(fits=True)
     cuts = narrow_cuts(planner, promise, planner.window(promise.end_round), whole)
@@ -81,24 +79,24 @@ def _search(planner: Planner, promise: Promise, budget: Budget) -> Verdict:
 
 def asap(planner: Planner, promise: Promise, last_round: int, budget: Budget, delay: int = 0) -> Promise | None:
     """The promise with a plan that ends as early as can be found, and by `last_round`. Books nothing."""
-    search = _Trial(planner, budget.part(ASAP_WORK), delay, polish=True)
+    search = _Trial(planner, budget.part(ASAP_WORK), delay, rough=False)
     return search.earliest(replace(promise, end_round=0), last_round, ASAP_PRECISION)
 
 
 def delayed(planner: Planner, promise: Promise, budget: Budget, delay: int) -> Promise | None:
     """The promise with a plan that leaves the next `delay` rounds alone. Books nothing."""
-    return _Trial(planner, budget.part(ADMISSION_WORK), delay, polish=True).plan(promise)[0]
+    return _Trial(planner, budget.part(ADMISSION_WORK), delay, rough=False).plan(promise)[0]
 
 
 def offer_later(planner: Planner, promise: Promise, last_round: int, budget: Budget) -> Promise | None:
     """The promise with a later end, by `last_round`, and a plan for that. Books nothing."""
-    search = _Trial(planner, budget.part(OFFER_WORK), OFFER_DELAY_ROUNDS, polish=False)
+    search = _Trial(planner, budget.part(OFFER_WORK), OFFER_DELAY_ROUNDS, rough=True)
     return search.earliest(promise, last_round, OFFER_PRECISION)
 
 
 def offer_fewer(planner: Planner, promise: Promise, budget: Budget) -> Promise | None:
     """The promise with a plan for as many of its destinations as can be found. Books nothing."""
-    return _Trial(planner, budget.part(OFFER_WORK), OFFER_DELAY_ROUNDS, polish=False).most_destinations(promise)
+    return _Trial(planner, budget.part(OFFER_WORK), OFFER_DELAY_ROUNDS, rough=True).most_destinations(promise)
 
 
 def fewer(destinations: frozenset[int], stranded: frozenset[int]) -> frozenset[int]:
@@ -109,13 +107,13 @@ def fewer(destinations: frozenset[int], stranded: frozenset[int]) -> frozenset[i
 class _Trial:
     """Tries variants of a request against the free capacity, without booking them or moving anything else."""
 
-    def __init__(self, planner: Planner, budget: Budget, delay: int, *, polish: bool) -> None:
-        self._planner, self._budget, self._delay, self._polish = planner, budget, delay, polish
+    def __init__(self, planner: Planner, budget: Budget, delay: int, *, rough: bool) -> None:
+        self._planner, self._budget, self._delay, self._rough = planner, budget, delay, rough
 
     def plan(self, promise: Promise) -> tuple[Promise | None, frozenset[int]]:
         """A copy of the promise with a plan. Or None, and the destinations that could not be reached."""
-        planner, promise, polish = self._planner, replace(promise, plan=NO_PLAN), self._polish
-        router = planner.router(promise, self._budget, delay=self._delay, polish=polish and not self._budget.exhausted)
+        planner, promise, rough = self._planner, replace(promise, plan=NO_PLAN), self._rough or self._budget.exhausted
+        router = planner.router(promise, self._budget, delay=self._delay, rough=rough)
         with planner.draft():
             if busy := serve(planner, promise, promise.destinations):
                 return None, busy

@@ -19,7 +19,7 @@ MAX_REROUTED = 12
 BATCH = 4
 """How many are taken out before the blocked promise tries again."""
 MAX_PASSES = 3
-"""Of booking them all again. Each pass keeps the blocked promise further off the links that the others lacked."""
+"""How often they are all booked again. Each pass keeps the blocked promise off the links that the others lacked."""
 
 
 def book_rerouting(

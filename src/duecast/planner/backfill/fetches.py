@@ -25,7 +25,7 @@ from duecast.planner.state import Planner
 from duecast.planner.timetable.plans import Promise
 
 PROMISES_PER_STEP = 200
-LATE_TREES = 8
+MAX_LATE_TREES = 8
 """The most trees for a promise's destinations that were given up."""
 
 
@@ -57,6 +57,8 @@ class _Flow:
     """The chunks that are booked on each link."""
     needs: dict[int, Chunks] = field(default_factory=dict)
     """The chunks that each site is to get, over any of its links. It is filled in when first wanted."""
+    several: Chunks | None = None
+    """The chunks that more than one site holds or has on its way. It too is filled in when first wanted."""
 
 
 def backfill(planner: Planner, end_round: int) -> Generator[None, None, Backfill]:
@@ -177,12 +179,15 @@ class _Builder:
 
     def _rarest(self, flow: _Flow, receiver: int, ready: Chunks, count: int) -> Chunks:
         """So many of the chunks: first those that only one site has, then those that only one neighbour has."""
-        picked, tails = 0, self._backbone.tails
-        neighbours = (flow.coming.get(tails[link], 0) for link in self._backbone.links_into[receiver])
-        for holdings in flow.coming.values(), neighbours, ():
-            picked |= lowest(ready & ~picked & ~_in_several(holdings), count - picked.bit_count())
-            if picked.bit_count() == count:
-                break
+        if flow.several is None:
+            flow.several = _in_several(flow.coming.values())
+        picked = lowest(ready & ~flow.several, count)
+        if picked.bit_count() < count:
+            coming, tails = flow.coming, self._backbone.tails
+            nearby = _in_several([coming.get(tails[link], 0) for link in self._backbone.links_into[receiver]])
+            picked |= lowest(ready & ~picked & ~nearby, count - picked.bit_count())
+        if picked.bit_count() < count:
+            picked |= lowest(ready & ~picked, count - picked.bit_count())
         return picked
 
     def pass_on(self) -> Iterator[None]:
@@ -208,6 +213,8 @@ class _Builder:
         if chunks:
             receiver, dataset, count = self._backbone.heads[link], flow.promise.dataset, chunks.bit_count()
             flow.coming[receiver] = flow.coming.get(receiver, 0) | chunks
+            if flow.several is not None:
+                flow.several |= chunks
             self._arriving.append((flow, receiver))
             self.backfill.gains[dataset.id][link] += count
             for row in self._rows[link]:
@@ -235,7 +242,9 @@ def late_routes(planner: Planner, promise: Promise) -> list[tuple[int, Chunks]]:
     usable = (capacity > 0) & ~closed[backbone.graph.head] & ~backbone.mask(planner.down)[backbone.graph.tail]
     prices = np.where(usable, planner.prices().scarcity * capacity.max() / np.maximum(capacity, 1), np.inf)
     routes: list[tuple[int, Chunks]] = []
-    for chunks, holders in [group for group in by_holders(missing, holdings) if group[1] - planner.down][:LATE_TREES]:
+    for chunks, holders in [group for group in by_holders(missing, holdings) if group[1] - planner.down][
+        :MAX_LATE_TREES
+    ]:
         wanted = backbone.mask(late - holders) & (hops_from(backbone.graph, prices, backbone.mask(holders)) < FAR)
         if wanted.any():
             tree = steiner_tree(backbone.graph, prices, backbone.mask(holders), wanted, len(backbone.names), True)

@@ -1,10 +1,10 @@
 """Bringing the timetable back in line with what has really happened.
 
-`release` takes in what sites hold. `repair` then mends every damaged promise, by the mildest means that works:
+`release` takes in what sites hold. `repair` then rebooks every damaged promise, taking the first of these that works:
 
 1. other links or rounds, within what may be booked;
 2. the reserve as well;
-3. moving other promises, which keep their own promised finish;
+3. rerouting other promises, which keep their own promised finish;
 4. counting on a site that is down to come back.
 
 Only then are destinations given up, and only ones whose own bookings were hit. The rule: the promise that takes most of
@@ -33,7 +33,7 @@ GRACE_ROUNDS = 1
 """A booking whose chunks are not reported yet stands for this long after its round: they may be on their way."""
 MAX_SALVAGE_TRIES = 8
 SEARCH_WORK = 700_000
-"""For one search. A repair may spend three times as much on rerouting after a failure, and this much otherwise."""
+"""The budget for one promise. All the rerouting of one repair gets as much, or five times that after a failure."""
 
 
 def release(planner: Planner, datasets: set[str]) -> Iterator[None]:
@@ -68,7 +68,7 @@ def _work_left(planner: Planner, promise: Promise, bookings: Ints) -> Ints:
 
 
 def repair(planner: Planner, budget: Budget, *, after_fault: bool) -> Iterator[None]:
-    """With no new fault, it mostly tries again what failed before, and spends less on that."""
+    """Repair all damaged promises. With no new fault it mostly retries what failed before, so it reroutes less."""
     rerouting = budget.part(SEARCH_WORK * (3 if after_fault else 1))
     damaged = sorted(find_damaged(planner), key=lambda promise: promise.dataset.size_bytes)
     curable = [promise for promise in damaged if not is_hopeless(planner, promise)]
@@ -80,8 +80,8 @@ def repair(planner: Planner, budget: Budget, *, after_fault: bool) -> Iterator[N
     ):
         for promise in still_promised(planner, curable):
             if promise.given_up or strained(planner, promise, limit, via_down_sites=via_down_sites).any():
-                wanted, funds = promise.destinations, rerouting if reroute else budget
-                rebook(planner, promise, wanted, limit, funds, reroute=reroute, via_down_sites=via_down_sites)
+                wanted, allowed = promise.destinations, rerouting if reroute else budget
+                repair_promise(planner, promise, wanted, limit, allowed, reroute=reroute, via_down_sites=via_down_sites)
                 yield
     crowding = {promise: _crowding(planner, promise) for promise in still_promised(planner, damaged)}
     for promise in still_promised(planner, sorted(crowding, key=lambda promise: -crowding[promise])):
@@ -91,7 +91,7 @@ def repair(planner: Planner, budget: Budget, *, after_fault: bool) -> Iterator[N
     rerouting = budget.part(2 * SEARCH_WORK)
     for promise in still_promised(planner, curable):
         if promise.given_up and any(crowding.values()):
-            rebook(planner, promise, promise.destinations, Limit.CAPACITY, rerouting, reroute=True)
+            repair_promise(planner, promise, promise.destinations, Limit.CAPACITY, rerouting, reroute=True)
             yield
         if promise.id in planner.promises and (promise.given_up or _impossible(planner, promise).any()):
             yield from _salvage(planner, promise, budget)
@@ -124,7 +124,7 @@ def overbooked_cells(planner: Planner, promise: Promise, links: list[int], limit
     return {(link, round_) for link, round_ in hit[:, [LINK, ROUND]].tolist() if link in links}
 
 
-def rebook(
+def repair_promise(
     planner: Planner,
     promise: Promise,
     wanted: frozenset[int],
@@ -156,7 +156,7 @@ def rebook(
 
 
 def still_promised(planner: Planner, promises: Iterable[Promise]) -> Iterator[Promise]:
-    """Between two steps a promise may be cancelled, or completed."""
+    """Those of the promises that are still active when their turn comes. Some end between two steps."""
     return (promise for promise in promises if promise.id in planner.promises)
 
 
@@ -170,7 +170,7 @@ def _salvage(planner: Planner, promise: Promise, budget: Budget) -> Iterator[Non
         safe = promise.plan.served - planner.reconcile(promise, unhurt, promise.plan.served).short
         if not (doubtful := (doubtful & promise.destinations) - safe) or not tries_left:
             break
-        stranded = rebook(planner, promise, safe | doubtful, Limit.CAPACITY, budget, via_down_sites=True)
+        stranded = repair_promise(planner, promise, safe | doubtful, Limit.CAPACITY, budget, via_down_sites=True)
         yield
         if stranded is None:
             return
@@ -181,7 +181,7 @@ def _salvage(planner: Planner, promise: Promise, budget: Budget) -> Iterator[Non
 
 
 def is_hopeless(planner: Planner, promise: Promise) -> bool:
-    """Its time is over, or some chunk is lost everywhere. Such promises pile up, so they must cost no search."""
+    """Whether its time is over, or some chunk is lost everywhere. Such promises pile up, and must cost no search."""
     held = reduce(or_, planner.holdings[promise.dataset.id].values(), 0)
     return promise.end_round <= planner.first_round or held != promise.dataset.whole
 

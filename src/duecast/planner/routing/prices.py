@@ -1,8 +1,9 @@
 """What each link costs a new tree, apart from how much it has free in the request's own window.
 
 A request with a short window does not see that a link is sold out for the rest of the day. So prices also follow each
-link's *backlog*: the share of it that is booked, over the time that holds most of the timetable's bookings. They are
-computed from the timetable for every search, and nothing is remembered.
+link's *backlog*: what is booked on it, as a share of what it can carry in the time that most of the timetable's
+bookings span. Prices are computed from the timetable for every search, and nothing is remembered.
+journal/plain-planner.md has what each part is worth.
 """
 
 from typing import NamedTuple
@@ -10,57 +11,36 @@ from typing import NamedTuple
 import numpy as np
 
 from duecast.planner.kernel import Floats
-from duecast.planner.timetable.table import Timetable, free_bytes
+from duecast.planner.timetable.table import Timetable
 
-BACKLOG_SHARE = 0.9
-"""The backlog is measured up to the round by which this share of all booked bytes is due."""
-KNEE = 0.3
-"""With a smaller backlog a link is all but free."""
-WORTH_AT_KNEE = 0.75
-SLOPE = 0.5
-IN_TREES = 3.0
-EARLY = 6.0
-"""See `Prices.for_earliness`."""
+MEASURED_SHARE = 0.9
+"""The backlog is measured up to the round before which this share of all booked bytes lies."""
+SCARCE_BACKLOG, SCARCE_SURCHARGE = 0.5, 3.0
+"""A link costs 1 without a backlog, and so much more with this backlog or a larger one."""
+EARLY_SURCHARGE = 6.0
+"""On an idle backbone, for a stripe that would be booked a whole window before its deadline."""
 
 
 class Prices(NamedTuple):
-    backlog: Floats
-    """Of each link, from 0 to 1."""
-
-    @property
-    def congestion(self) -> float:
-        """The mean backlog."""
-        return float(self.backlog.mean()) if len(self.backlog) else 0.0
-
-    @property
-    def worth(self) -> Floats:
-        """What a byte on each link could earn from other requests, in destination-bytes."""
-        rise: Floats = np.minimum(1, self.backlog / KNEE) ** 4
-        return WORTH_AT_KNEE * rise * np.exp(SLOPE * (self.backlog - KNEE))
-
-    @property
-    def scarcity(self) -> Floats:
-        """A factor on each link's price."""
-        return 1 + IN_TREES * self.worth
-
-    @property
-    def steepness(self) -> float:
-        """A link's price grows with this power of how little it has free. When all links are scarce, no detour pays."""
-        return 1 - self.congestion
+    scarcity: Floats
+    """A factor on each link's price. It levels off, since a detour from one scarce link over two others never pays."""
+    headroom: float
+    """One less the mean backlog. A link's price grows with this power of how little it has free."""
 
     @property
     def for_earliness(self) -> float:
-        """A link costs this much more for each whole window that a stripe would sit early on it, in urgent copies' way.
+        """The surcharge on links that have room only early in the window, where urgent requests will need it.
 
-        Later room is mostly found by a detour, so this too fades as links fill.
+        Later room is mostly found by a detour, so this fades as the backbone fills.
         """
-        return EARLY * self.steepness**3
+        return EARLY_SURCHARGE * self.headroom**3
 
 
 def current_prices(timetable: Timetable, first_round: int) -> Prices:
     first = first_round - timetable.origin
     booked_by = timetable.round_bytes[first:].cumsum()
-    rounds = int(np.searchsorted(booked_by, BACKLOG_SHARE * booked_by[-1])) + 1
+    rounds = int(np.searchsorted(booked_by, MEASURED_SHARE * booked_by[-1])) + 1
     bookable = timetable.bookable.sums(slice(timetable.links), slice(first, first + rounds))
-    free = free_bytes(timetable.window(first_round, first_round + rounds), np.arange(timetable.links), 1)
-    return Prices((bookable - free) / np.maximum(1, bookable))
+    backlog = np.minimum(1, MEASURED_SHARE * timetable.link_bytes / np.maximum(1, bookable))
+    scarcity = 1 + SCARCE_SURCHARGE * np.minimum(1, backlog / SCARCE_BACKLOG)
+    return Prices(scarcity, 1 - float(backlog.sum()) / max(1, timetable.links))

@@ -24,21 +24,25 @@ from duecast.planner.routing.stripes import book_late, carry, numbered, parents_
 from duecast.planner.timetable.plans import Holdings, as_flags
 from duecast.planner.timetable.table import Timetable, Window, earliness, free_bytes
 
-FIRST_TREES, MAX_TREES = 16, 100
-"""In one attempt, for a group of chunks that the same sites hold: whatever the budget, and at most."""
+FIRST_TREES = 16
+"""An attempt may try this many trees for each group of chunks that the same sites hold, whatever its budget."""
+MAX_TREES = 100
+"""It never tries more than this for one group, and a search does not start again after twice as many."""
 MAX_ATTEMPTS = 4
-BITE = 2.0
-"""A stripe takes at most one part in this many of what its tree can carry, so that prices can follow."""
+STRIPE_SHARE = 0.5
+"""A stripe takes at most this share of what its tree can carry, so that prices can rise before the tree is full."""
 STRIPES = 8
 """A stripe need not be smaller than one part in this many of its group. This doubles with each attempt."""
-CLOSE = 0.6
-"""The share of the chunks that a second attempt must have placed to be worth another."""
-TOLL = 3.0
+SHARE_WORTH_A_RETRY = 0.6
+"""A third or fourth attempt is made only if the one before it placed this share of the chunks."""
+AVOIDANCE_TOLL = 3.0
 """The links that stopped an attempt cost this many times as much in the next."""
-POLISHING = 3
-"""The work of a polished tree, in unpolished ones."""
-PATIENCE = 4
-"""Trees in a row that may carry next to nothing before an attempt gives up."""
+FULL_LINK_TOLL = 4.0
+"""A link that limited a stripe costs this many times as much for the next one."""
+LOCAL_SEARCH_WORK = 3
+"""Local search makes finding a tree this many times as much work."""
+MAX_FRUITLESS_TREES, FRUITLESS_SHARE = 4, 0.02
+"""An attempt gives up after so many trees in a row that each carry less than this share of what is left."""
 DEPTH_SHARE = 4
 """Each hop costs a round, so a tree's depth is kept to one part in this many of its window."""
 
@@ -67,21 +71,22 @@ class Router:
         prices: Prices,
         budget: Budget,
         *,
-        polish: bool,
+        rough: bool,
     ) -> None:
         """`tolls` multiplies each link's price, and infinity closes the link.
 
-        Without `polish` a tree is found three times as fast, and costs a little more.
+        A `rough` search makes one attempt, with half as many stripes, on trees that are found without local search.
         """
         self._backbone, self._timetable, self.window, self.tolls = backbone, timetable, window, tolls
-        self._prices, self._budget, self._polish = prices, budget, polish
-        self.trees = self.placed = 0
-        """The trees that it has searched for, and the chunks that its last attempt placed."""
+        self._prices, self._budget, self._rough = prices, budget, rough
+        self._trees_tried = self._placed = 0
         self.bottlenecks: list[int] = []
+        """After a search that failed, the links that stopped it."""
         self.stranded: frozenset[int] = frozenset()
-        """After a search that failed: the links that stopped it, and the wanted sites behind them."""
+        """After a search that failed, the wanted sites behind those links."""
 
     def route(self, demand: Demand) -> list[Ints] | None:
+        """The bookings of each stripe, or None if no way was found for all the chunks."""
         self._chunk_bytes = demand.chunk_bytes
         groups = [
             (chunks, holders, wanted)
@@ -91,24 +96,28 @@ class Router:
         self._set_ends(demand.arrival_rounds)
         free = self._free_on(np.arange(self._timetable.links))
         free[np.isinf(self.tolls)] = 0
-        for attempt in range(MAX_ATTEMPTS):
+        for attempt in range(1 if self._rough else MAX_ATTEMPTS):
             self._found: list[Ints] = []
-            self._free, self._stripes, self.placed = free.copy(), STRIPES << attempt, 0
+            self._free, self._stripes, self._placed = (
+                free.copy(),
+                STRIPES // 2 if self._rough else STRIPES << attempt,
+                0,
+            )
             try:
                 if all(self._route_group(*group) for group in groups):
                     return self._found
             finally:
                 for bookings in self._found:
                     self._timetable.add(bookings, -demand.chunk_bytes)
-            far_off = self.placed < (CLOSE * demand.chunks.bit_count() if attempt else 1)
-            if far_off or self._budget.exhausted or self.trees > 2 * MAX_TREES:
+            far_off = self._placed < (SHARE_WORTH_A_RETRY * demand.chunks.bit_count() if attempt else 1)
+            if far_off or self._budget.exhausted or self._trees_tried > 2 * MAX_TREES:
                 break
             self.avoid(self.bottlenecks)
         return None
 
     def avoid(self, links: list[int]) -> None:
         """Make these links dearer for the rest of this search."""
-        self.tolls[links] *= TOLL
+        self.tolls[links] *= AVOIDANCE_TOLL
 
     def _set_ends(self, arrival_rounds: Mapping[int, int]) -> None:
         """The search ends with the last arrival. Links into a site that needs longer to land close before that."""
@@ -136,32 +145,32 @@ class Router:
         chunks = np.flatnonzero(as_flags([group], group.bit_length())[0])
         holders, wanted = self._backbone.mask(sources), self._backbone.mask(sinks)
         graph, left, smallest = self._backbone.graph, len(chunks), -(-len(chunks) // self._stripes)
-        detours, failures, ran_full = np.ones(len(self._free)), 0, set()
+        detours, fruitless, ran_full = np.ones(len(self._free)), 0, set()
         early = earliness(self._window, np.arange(len(self._free)), self._chunk_bytes, 2 * smallest)
         for_earliness = self._prices.for_earliness
         for trees in range(MAX_TREES):
             if (trees or not self._found) and self._is_cut_off(holders, wanted, left, thorough=trees > 0):
                 return False
             tree = self._cheapest_tree(
-                holders, wanted, detours * (1 + for_earliness * early), shallow=failures > PATIENCE // 2
+                holders, wanted, detours * (1 + for_earliness * early), shallow=fruitless > MAX_FRUITLESS_TREES // 2
             )
             if not len(tree):
                 return False
             room, parents = self._room_on(tree), parents_in(graph, tree)
             most, narrowest = carry(room, parents)
-            if count := min(left, most, max(smallest, int(most // BITE))):
+            if count := min(left, most, max(smallest, int(most * STRIPE_SHARE))):
                 self._book(
                     tree, numbered(book_late(room, tree, parents, self._window.first, left - count, left), chunks)
                 )
                 early[tree] = earliness(self._window, tree, self._chunk_bytes, 2 * smallest)
-                left, failures, self.placed = left - count, 0, self.placed + count
+                left, fruitless, self._placed = left - count, 0, self._placed + count
             if not left:
                 return True
             if count == most:
-                detours[tree[narrowest]] *= 4
+                detours[tree[narrowest]] *= FULL_LINK_TOLL
                 ran_full.add(int(tree[narrowest]))
-                failures += count * 50 < left
-            if failures > PATIENCE or (trees + 1 >= FIRST_TREES and self._budget.exhausted):
+                fruitless += count < FRUITLESS_SHARE * left
+            if fruitless > MAX_FRUITLESS_TREES or (trees + 1 >= FIRST_TREES and self._budget.exhausted):
                 break
         behind = graph.head[tree[_subtree(parents, narrowest)]]
         self.bottlenecks, self.stranded = sorted(ran_full), frozenset(behind[wanted[behind]].tolist())
@@ -176,16 +185,16 @@ class Router:
 
     def _cheapest_tree(self, holders: Bools, wanted: Bools, detours: Floats, *, shallow: bool) -> Ints:
         graph, rounds = self._backbone.graph, self._window.end - self._window.first
-        prices = _prices(self._free, self.tolls, detours, self._prices.steepness)
+        prices = _prices(self._free, self.tolls, detours, self._prices.headroom)
         hops = hops_from(graph, prices, holders)
         least = int(hops[wanted].max())
         if least > rounds or self._budget.stopped:
             self.bottlenecks, self.stranded = [], _members(wanted & (hops > rounds))
             return np.empty(0, np.int64)
-        self.trees += 1
-        self._budget.spend(len(prices) * (POLISHING if self._polish else 1))
+        self._trees_tried += 1
+        self._budget.spend(len(prices) * (1 if self._rough else LOCAL_SEARCH_WORK))
         depth = least if shallow else min(rounds, max(least + 1, int(rounds // DEPTH_SHARE)))
-        return steiner_tree(graph, prices, holders, wanted, depth, self._polish)
+        return steiner_tree(graph, prices, holders, wanted, depth, not self._rough)
 
     def _book(self, tree: Ints, bookings: Ints) -> None:
         self._found.append(bookings)
@@ -216,9 +225,9 @@ def _subtree(parents: Ints, top: int) -> list[int]:
 
 
 @kernel
-def _prices(free: Ints, tolls: Floats, detours: Floats, steepness: float) -> Floats:
+def _prices(free: Ints, tolls: Floats, detours: Floats, power: float) -> Floats:
     prices, most = np.full(len(free), np.inf), free.max()
     for link in range(len(free)):
         if free[link] > 0:
-            prices[link] = tolls[link] * detours[link] * (most / free[link]) ** steepness
+            prices[link] = tolls[link] * detours[link] * (most / free[link]) ** power
     return prices

@@ -18,7 +18,7 @@ _TURN = 1024
 
 
 class Limits:
-    """For so many rounds from `origin`. Row `r` of the timetable has the limits `tables[:, pattern[r]]`."""
+    """The limits of so many rounds from `origin`. Row `r` of the timetable has `tables[:, pattern[r]]`."""
 
     def __init__(
         self, settings: Settings, rates: Sequence[Rates], disk_bytes: Sequence[int], origin: int, rounds: int
@@ -86,7 +86,7 @@ class ByRow:
         return found
 
     def sums(self, rows: slice, columns: slice) -> Ints:
-        """For each of the rows, without spelling them out."""
+        """The sum over these columns for each of these rows, without a copy of each row."""
         pattern = self._pattern[rows]
         totals: Ints = self.table[: pattern.max(initial=0) + 1, columns].sum(axis=1)[pattern]
         return totals

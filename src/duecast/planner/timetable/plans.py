@@ -124,12 +124,10 @@ class Promise:
     id: str
     dataset: Dataset
     destinations: frozenset[int]
-    """Those that are not complete yet."""
+    """The destinations that are not complete yet."""
     end_round: int
     """Every booking lies before this round. The promised finish is at its end or later."""
     plan: Plan = NO_PLAN
-    reviewed_round: int = 0
-    """When its trees were last chosen."""
 
     @property
     def given_up(self) -> frozenset[int]:

@@ -1,7 +1,7 @@
 """Which of a plan's bookings still do any good, given what sites really hold.
 
 This is the only way a booking is released: because its chunks are verified at the receiver, or because nobody further
-on needs them. Work that was merely ordered ahead releases nothing.
+on needs them. Backfill that was merely ordered releases nothing.
 """
 
 from typing import NamedTuple

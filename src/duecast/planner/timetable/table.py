@@ -15,7 +15,7 @@ import numpy as np
 from duecast.model.orders import Rates
 from duecast.model.settings import Settings
 from duecast.planner.graph.backbone import Backbone
-from duecast.planner.kernel import Bools, Floats, Ints, kernel
+from duecast.planner.kernel import Bools, Floats, Ints, kernel, leaf_kernel
 from duecast.planner.timetable.limits import UNLIMITED, ByRow, Limits
 from duecast.planner.timetable.plans import END, FIRST, LINK, ROUND
 
@@ -66,6 +66,8 @@ class Timetable:
         self.booked = np.zeros((self.links + 1 + 2 * len(self._disk_bytes), 0), np.int64)
         self.round_bytes: Ints = np.zeros(0, np.int64)
         """For each column, what is booked on all links together."""
+        self.link_bytes: Ints = np.zeros(self.links, np.int64)
+        """For each link, what is booked in all rounds together."""
         self.cover(now_round, now_round + 1)
 
     @property
@@ -82,6 +84,7 @@ class Timetable:
         self.booked[:, : kept.shape[1]] = kept
         self.round_bytes = np.zeros(self.booked.shape[1], np.int64)
         self.round_bytes[: kept.shape[1]] = kept[: self.links].sum(axis=0)
+        self.link_bytes = kept[: self.links].sum(axis=1)
         self._summaries = np.zeros((len(Limit), self.links, self.booked.shape[1] // BLOCK_ROUNDS + 1, 3), np.int64)
         self._limits = limits = Limits(self._settings, self.rates, self._disk_bytes, self.origin, self.booked.shape[1])
         self.bookable, self.capacity = (ByRow(table, limits.pattern) for table in limits.tables)
@@ -98,18 +101,21 @@ class Timetable:
 
     def add(self, bookings: Ints, chunk_bytes: int) -> None:
         """A negative size takes the bookings away. The last chunk of a dataset counts as a whole one."""
-        _add(self.booked, self.round_bytes, self._summaries, self.rows, self.origin, bookings, chunk_bytes)
+        totals = self.round_bytes, self.link_bytes
+        _add(self.booked, totals, self._summaries, self.rows, self.origin, bookings, chunk_bytes)
 
 
 @kernel
 def _add(
-    booked: Ints, round_bytes: Ints, summaries: Ints, rows: Ints, origin: int, bookings: Ints, chunk_bytes: int
+    booked: Ints, totals: tuple[Ints, Ints], summaries: Ints, rows: Ints, origin: int, bookings: Ints, chunk_bytes: int
 ) -> None:
+    round_bytes, link_bytes = totals
     for index in range(len(bookings)):
         link, column = bookings[index, LINK], bookings[index, ROUND] - origin
         if column >= 0:
             size_bytes = (bookings[index, END] - bookings[index, FIRST]) * chunk_bytes
             round_bytes[column] += size_bytes
+            link_bytes[link] += size_bytes
             for use in range(rows.shape[1]):
                 booked[rows[link, use], column] += size_bytes
             for limit in range(len(summaries)):
@@ -145,54 +151,61 @@ def overbooked_rows(window: Window) -> Bools:
 @kernel
 def free_bytes(window: Window, links: Ints, chunk_bytes: int) -> Ints:
     """What each of these links has free in the window, leaving out gaps that are smaller than a chunk."""
-    limit, booked, summaries = window.limit, window.booked, window.summaries
-    free, end = np.zeros(len(links), np.int64), window.end - window.origin
-    for index, link in enumerate(links):
-        column, own, total = window.first - window.origin, window.pattern[link], 0
-        while column < end:
-            block = column // BLOCK_ROUNDS
-            stop = min(end, (block + 1) * BLOCK_ROUNDS)
-            if stop - column == BLOCK_ROUNDS:
-                if not summaries[link, block, _SMALLEST]:
-                    _summarize(limit, booked, summaries, link, own, block)
-                if summaries[link, block, _SMALLEST] >= chunk_bytes:
-                    column, total = stop, total + summaries[link, block, _TOTAL]
-                elif summaries[link, block, _LARGEST] < chunk_bytes:
-                    column = stop
-            for each in range(column, stop):
-                gap = limit[own, each] - booked[link, each]
-                total += gap if gap >= chunk_bytes else 0
-            column = stop
-        free[index] = total
+    free = np.zeros(len(links), np.int64)
+    first, end = window.first - window.origin, window.end - window.origin
+    _sum_gaps(window.limit, window.pattern, window.booked, window.summaries, first, end, links, chunk_bytes, free)
     return free
 
 
-@kernel
-def _summarize(limit: Ints, booked: Ints, summaries: Ints, link: int, own: int, block: int) -> None:
-    total, smallest, largest = 0, UNLIMITED, 0
-    for column in range(block * BLOCK_ROUNDS, (block + 1) * BLOCK_ROUNDS):
-        gap = limit[own, column] - booked[link, column]
-        if gap > 0:
-            total, smallest, largest = total + gap, min(smallest, gap), max(largest, gap)
-    summaries[link, block, _TOTAL] = total
-    summaries[link, block, _SMALLEST] = smallest
-    summaries[link, block, _LARGEST] = largest
+@leaf_kernel
+def _sum_gaps(
+    limit: Ints, pattern: Ints, booked: Ints, summaries: Ints, first: int, end: int, links: Ints, least: int, free: Ints
+) -> None:
+    for index in range(len(links)):
+        link, total = links[index], 0
+        for block in range(first // BLOCK_ROUNDS, (end + BLOCK_ROUNDS - 1) // BLOCK_ROUNDS):
+            start, stop = block * BLOCK_ROUNDS, min(booked.shape[1], (block + 1) * BLOCK_ROUNDS)
+            if not summaries[link, block, _SMALLEST]:
+                gaps, smallest, largest = 0, UNLIMITED, 0
+                for column in range(start, stop):
+                    gap = limit[pattern[link], column] - booked[link, column]
+                    if gap > 0:
+                        gaps, smallest, largest = gaps + gap, min(smallest, gap), max(largest, gap)
+                summaries[link, block, _TOTAL] = gaps
+                summaries[link, block, _SMALLEST] = smallest
+                summaries[link, block, _LARGEST] = largest
+            if first <= start and stop <= end and summaries[link, block, _SMALLEST] >= least:
+                total += summaries[link, block, _TOTAL]
+            elif summaries[link, block, _LARGEST] >= least:
+                limits, taken = (
+                    limit[pattern[link], max(first, start) : min(end, stop)],
+                    booked[link, max(first, start) :],
+                )
+                for column in range(len(limits)):
+                    gap = limits[column] - taken[column]
+                    total += gap if gap >= least else 0
+        free[index] = total
 
 
 @kernel
 def earliness(window: Window, links: Ints, chunk_bytes: int, chunks: int) -> Floats:
     """How far before the window's end the last room for so many chunks lies on each link, as a share of the window."""
+    free_bytes(window, links, UNLIMITED)  # brings the summaries up to date
     limit, booked, summaries = window.limit, window.booked, window.summaries
     shares, first, last = np.ones(len(links)), window.first - window.origin, window.end - window.origin - 1
     for index, link in enumerate(links):
         left_bytes, total, column, own = chunks * chunk_bytes, 0.0, last, window.pattern[link]
         while left_bytes and column >= first:
-            block, gap = column // BLOCK_ROUNDS, limit[own, column] - booked[link, column]
-            if summaries[link, block, _SMALLEST] and summaries[link, block, _LARGEST] < chunk_bytes:
-                column = block * BLOCK_ROUNDS
-            elif gap >= chunk_bytes:
-                gap = min(gap, left_bytes)
-                left_bytes, total = left_bytes - gap, total + float(gap) * (last - column)
-            column -= 1
+            block, gap, width = column // BLOCK_ROUNDS, 0, 1
+            whole_block = (column + 1) % BLOCK_ROUNDS == 0 and column + 1 - BLOCK_ROUNDS >= first
+            whole_block = whole_block and summaries[link, block, _SMALLEST] >= chunk_bytes
+            if summaries[link, block, _LARGEST] < chunk_bytes:
+                width = column % BLOCK_ROUNDS + 1
+            elif whole_block and summaries[link, block, _TOTAL] <= left_bytes:
+                gap, width = summaries[link, block, _TOTAL], BLOCK_ROUNDS  # counted as if it lay in the middle
+            elif limit[own, column] - booked[link, column] >= chunk_bytes:
+                gap = min(left_bytes, limit[own, column] - booked[link, column])
+            left_bytes, total = left_bytes - gap, total + gap * (last - column + (width - 1) / 2)
+            column -= width
         shares[index] = (total / max(1, last + 1 - first) + left_bytes) / (chunks * chunk_bytes)
     return shares

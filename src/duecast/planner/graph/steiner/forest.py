@@ -10,7 +10,7 @@ class Task(NamedTuple):
     graph: Graph
     weight: Floats
     hops: Ints
-    """From the nearest holder, so 0 marks the holders."""
+    """For each site, its distance from the nearest holder, so 0 marks the holders."""
     wanted: Bools
     targets: Ints
     """The wanted sites that are not holders, nearest first."""
@@ -18,12 +18,12 @@ class Task(NamedTuple):
 
 
 class Forest(NamedTuple):
-    """By site. `parent` defines the forest, and `survey` derives the rest. Outside it, only `depth` has a meaning."""
+    """Arrays by site. `parent` defines the forest, and `measure` derives the rest. Outside it only `depth` is set."""
 
     parent: Ints
     """The link into the site, or -1."""
     depth: Ints
-    """FAR outside the forest."""
+    """Hops from the root, or FAR outside the forest."""
     height: Ints
     """Hops down to the farthest site below."""
     children: Ints
@@ -32,13 +32,13 @@ class Forest(NamedTuple):
 
 
 @kernel
-def plant(parent: Ints) -> Forest:
-    """A forest that is yet to be surveyed."""
+def new_forest(parent: Ints) -> Forest:
+    """A forest that is yet to be measured."""
     return Forest(parent, parent.copy(), parent.copy(), parent.copy(), parent.copy())
 
 
 @leaf_kernel
-def survey(task: Task, forest: Forest) -> tuple[int, float]:
+def measure(task: Task, forest: Forest) -> tuple[int, float]:
     """Measure the forest, leaving out what leads to no target within the depth limit. Returns its links and cost."""
     parent, depth, height, children, order = forest
     tail, hops, weight = task.graph.tail, task.hops, task.weight

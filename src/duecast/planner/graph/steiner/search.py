@@ -9,7 +9,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from duecast.planner.graph.steiner.forest import Forest, Task, is_below, stem, survey
+from duecast.planner.graph.steiner.forest import Forest, Task, is_below, measure, stem
 from duecast.planner.graph.steiner.graph import FAR, Graph, pop, push
 from duecast.planner.kernel import Floats, Ints, kernel, leaf_kernel
 
@@ -55,24 +55,24 @@ def make_labels(graph: Graph) -> Labels:
 @leaf_kernel
 def complete(task: Task, forest: Forest, labels: Labels, farthest_first: bool) -> None:
     """Connect every target that is outside the forest or too deep in it."""
-    survey(task, forest)
+    measure(task, forest)
     for index in range(len(task.targets)):
         target = task.targets[-1 - index if farthest_first else index]
         if forest.depth[target] == FAR:
             reconnect(task, forest, labels, target)
-            survey(task, forest)
+            measure(task, forest)
 
 
 @kernel
 def improve(task: Task, forest: Forest, labels: Labels) -> None:
     """Reconnect the targets and the forks, children first, until none finds a cheaper path."""
-    count, _ = survey(task, forest)
+    count, _ = measure(task, forest)
     for _ in range(MAX_PASSES):
         changed = False
         for site in forest.order[:count].copy()[::-1]:
             is_key = forest.depth[site] < FAR and (task.wanted[site] or forest.children[site] > 1)
             if is_key and reconnect(task, forest, labels, site):
-                count, _ = survey(task, forest)
+                count, _ = measure(task, forest)
                 changed = True
         if not changed:
             break
@@ -80,7 +80,7 @@ def improve(task: Task, forest: Forest, labels: Labels) -> None:
 
 @leaf_kernel
 def reconnect(task: Task, forest: Forest, labels: Labels, start: int) -> bool:
-    """Give `start` a cheaper path than it has, if there is one. The forest then needs a survey.
+    """Give `start` a cheaper path than it has, if there is one. The forest must then be measured again.
 
     A site outside the forest always gets a path: a label is kept only if the fewest hops from a holder leave room
     for its need, and then the same holds for the site before it on that shortest way.

@@ -3,7 +3,7 @@
 import numpy as np
 
 from duecast.planner.graph.steiner.ascent import dual_ascent, earliest_paid
-from duecast.planner.graph.steiner.forest import Task, plant, survey
+from duecast.planner.graph.steiner.forest import Task, measure, new_forest
 from duecast.planner.graph.steiner.graph import Graph, hops_from
 from duecast.planner.graph.steiner.search import complete, improve, make_labels
 from duecast.planner.kernel import Bools, Floats, Ints, kernel
@@ -30,11 +30,11 @@ def steiner_tree(
     labels, best_cost = make_labels(graph), np.inf
     # The ascent's tree wins when the depth limit is loose. When it binds, growing afresh often does better.
     for start in range(3):
-        forest = plant(earliest_paid(graph, turn, holders) if start == 0 else np.full(sites, -1))
+        forest = new_forest(earliest_paid(graph, turn, holders) if start == 0 else np.full(sites, -1))
         complete(task, forest, labels, start != 1)
         if polish:
             improve(task, forest, labels)
-        count, cost = survey(task, forest)
+        count, cost = measure(task, forest)
         if start == 0 or cost < best_cost:
             best, best_cost = forest.parent[forest.order[:count]], cost
         if not polish or best_cost <= floor * CLOSE_ENOUGH:

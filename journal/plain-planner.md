@@ -1,0 +1,3 @@
+# A plain planner
+
+## What a no says
