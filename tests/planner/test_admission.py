@@ -38,7 +38,7 @@ def assert_sound(planner: Planner) -> None:
 
 def test_a_promise_gives_up_its_route_to_a_newcomer_that_has_no_other() -> None:
     planner = planner_on("ab bc cd da be")
-    assert ask(planner, "either way round", Copy(0, [2], 800, 20))
+    assert ask(planner, "either way round", Copy(0, [2], 940, 20))
     assert ask(planner, "all of a to b", Copy(0, [4], 940, 20))
     assert_sound(planner)
 
@@ -70,7 +70,7 @@ def test_a_no_changes_nothing_and_a_yes_breaks_nothing(seed: int) -> None:
 
 def test_a_search_without_a_budget_reroutes_nobody_and_costs_the_next_search_nothing() -> None:
     planner = planner_on("ab bc cd da be")
-    assert ask(planner, "either way round", Copy(0, [2], 800, 20), Budget(0))
+    assert ask(planner, "either way round", Copy(0, [2], 940, 20), Budget(0))
     assert not ask(planner, "no budget", Copy(0, [4], 940, 20), Budget(0))
     assert_sound(planner)
     assert ask(planner, "a full budget", Copy(0, [4], 940, 20))
@@ -79,7 +79,7 @@ def test_a_search_without_a_budget_reroutes_nobody_and_costs_the_next_search_not
 def test_a_search_that_is_stopped_at_any_point_changes_nothing() -> None:
     for polls in range(200):
         planner, left = planner_on("ab bc cd da be"), iter([False] * polls)
-        assert ask(planner, "either way round", Copy(0, [2], 800, 20))
+        assert ask(planner, "either way round", Copy(0, [2], 940, 20))
         before = planner.promises["either way round"].plan
         accepted = ask(planner, "all of a to b", Copy(0, [4], 940, 20), Budget(should_stop=partial(next, left, True)))
         assert_sound(planner)
@@ -93,7 +93,7 @@ def test_a_search_that_is_stopped_at_any_point_changes_nothing() -> None:
 def test_the_search_for_the_earliest_finish_turns_rough_once_its_work_is_done(monkeypatch: pytest.MonkeyPatch) -> None:
     """On a thousand sites, each of its thorough tries can take seconds."""
     planner, polished = planner_on("ab bc cd da be"), []
-    assert ask(planner, "either way round", Copy(0, [2], 800, 20))
+    assert ask(planner, "either way round", Copy(0, [2], 940, 20))
     dataset = replace(planner.promises["either way round"].dataset, id="another")
     planner.hold(0, dataset.id, dataset.whole)
 
