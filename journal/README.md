@@ -51,6 +51,8 @@ Simulated, seed 1, in on-time destination-PB:
 | [controller-clock.md](controller-clock.md) | Whose clock a promise is on |
 | [ledger-log.md](ledger-log.md) | A fenced log in etcd |
 | [ledger-members.md](ledger-members.md) | Running etcd so that an old disk cannot vote |
+| [ledger-healing.md](ledger-healing.md) | A ledger that heals after one machine is gone and another reboots |
+| [misuse.md](misuse.md) | What one caller, or one edit of the cluster file, may cost everyone else |
 
 ## The movers
 

@@ -6,6 +6,7 @@ from duecast.controller.state_machine import records, requests
 from duecast.model.api import Caller, Submission
 from duecast.model.errors import Conflict, NotFound, Unavailable
 from duecast.model.orders import Holding, Inventory
+from duecast.model.protocol import RECOVERY_KEY
 from duecast.model.settings import Policy
 from tests.controller.state_machine.stage import CALLER, Stage
 
@@ -115,3 +116,14 @@ def test_a_full_inventory_in_pages_loses_only_what_no_page_lists() -> None:
     stage.wait(1)
     with pytest.raises(NotFound):
         stage.core.dataset(gone.id)
+
+
+def test_after_a_forced_recovery_no_event_number_or_request_id_is_used_again() -> None:
+    stage = Stage("a-b")
+    dataset = stage.publish("a", 1)
+    stage.commit()
+    backup, forgotten, told = dict(stage.saved), stage.submit(dataset, "b", 400), len(stage.events)
+    stage.saved = backup | {RECOVERY_KEY: b"%d" % (stage.now_s * 1000)}
+    stage.fail_over()
+    assert int(stage.submit(dataset, "b", 400).id[1:]) > int(forgotten.id[1:]) + 1000
+    assert stage.events[told].number > stage.events[told - 1].number

@@ -16,6 +16,7 @@ FEWEST_CHUNKS_PER_SLOT = 50
 """On the slowest link. With fewer, rounding to whole chunks wastes much of each round."""
 FEWEST_CHUNKS_PER_ROUND = 4
 """For each of a site's movers, which gets an equal part of a link. With fewer, a hop may take longer than a round."""
+THREE_MEMBERS = "three ledger members survive the loss of one; five would also take a second fault without a pause"
 
 
 def check(cluster: Cluster) -> list[Finding]:
@@ -23,6 +24,7 @@ def check(cluster: Cluster) -> list[Finding]:
     tables = words.count(len(file.sites), "site"), words.count(len(file.links), "link")
     return [
         Finding("ok", "configuration", f"{cluster.path} is valid: {', '.join(tables)}"),
+        *[Finding("ok", "configuration", THREE_MEMBERS)] * (len(file.ledger.members) == 3),
         *(Finding("failed", "configuration", detail) for detail in _mistakes(cluster)),
         *(Finding("warning", "configuration", detail) for detail in _risks(cluster)),
     ]

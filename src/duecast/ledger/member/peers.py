@@ -5,6 +5,7 @@ same path with the end of its log. One question thus tells whether a member is r
 """
 
 import asyncio
+import errno
 import socket
 from collections.abc import AsyncIterator, Callable
 from contextlib import asynccontextmanager, suppress
@@ -47,6 +48,8 @@ class Peers:
         self._names = {url(entry.peer_address): entry.name for entry in cluster.file.ledger.members}
         self._keys = Keys(cluster.file.ledger.prefix)
         self._absent: set[str] = set()
+        self.refusing: set[str] = set()
+        """The members whose machines answered the last question by refusing the connection."""
         self._probes: dict[str, asyncio.Task[Waiting | Running | None]] = {}
 
     async def __aenter__(self) -> Self:
@@ -94,6 +97,10 @@ class Peers:
         states = dict(zip((each.name for each in asked), await asyncio.gather(*map(self._state, asked)), strict=True))
         self._absent |= {name for name, state in states.items() if state is None and name != self.own.name}
         return {entry.name: states.get(entry.name) for entry in members}
+
+    async def still_refuses(self, name: str) -> bool:
+        await self._state(member_entry(self._cluster, name))
+        return name in self.refusing
 
     async def have_quorum(self, survey: Survey) -> bool:
         return majority_runs(survey) and await self.can_write(through_own=False)
@@ -205,10 +212,13 @@ class Peers:
                 ) as response,
             ):
                 body = await response.read()
+            self.refusing.discard(entry.name)
             if not response.ok:
                 return msgspec.json.decode(body, type=Waiting)
             members = msgspec.json.decode(body, type=list[_Member])
-        except (aiohttp.ClientError, OSError, msgspec.DecodeError):
+        except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:
+            is_refused = isinstance(error, OSError) and error.errno == errno.ECONNREFUSED
+            (self.refusing.add if is_refused else self.refusing.discard)(entry.name)
             return None
         listed = [Listed(one.id, one.peer_urls[0], not one.learner, bool(one.client_urls)) for one in members]
         return Running({self._names.get(one.peer_url, str(one.member_id)): one for one in listed}) if listed else None

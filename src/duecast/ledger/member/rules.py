@@ -35,7 +35,9 @@ TERM_LEAP = 1_000_000
 """A recovery raises Raft's term by more than elections ever will, so that no earlier log can count as further."""
 MIN_VOTERS = 2
 REMOVAL_S = 10.0
-"""How long a member must be absent to be removed. One that has stopped loses nothing by it, since it rejoins anyway."""
+"""How long a member must be silent to be removed. If it was only cut off, it counts again once it has rejoined."""
+STOPPED_REMOVAL_S = 1.0
+"""The same for a voter whose machine refuses connections. It has stopped, and would have to rejoin anyway."""
 
 
 class LogEnd(Struct, frozen=True, order=True):

@@ -3,7 +3,6 @@
 import asyncio
 import logging
 import time
-from collections import defaultdict
 from contextlib import suppress
 
 import msgspec
@@ -17,6 +16,7 @@ from duecast.ledger.member.peers import POLL_S, SHUT, Peers
 from duecast.ledger.member.rules import (
     MIN_VOTERS,
     REMOVAL_S,
+    STOPPED_REMOVAL_S,
     TERM_LEAP,
     Running,
     Survey,
@@ -70,7 +70,8 @@ class _Run:
         self._settled: frozenset[int] = frozenset()
         self._is_open = False
         """Controllers are known not to be shut out."""
-        self._absent_s: defaultdict[str, float] = defaultdict(float)
+        self._absent_s: dict[int, float] = {}
+        """By identity, since one that has rejoined must not be removed for the absence of its former self."""
 
     async def watch(self) -> None:
         """Returns when etcd should stop."""
@@ -84,9 +85,10 @@ class _Run:
         started_s = looked_s = time.monotonic()
         while True:
             survey = await self._peers.survey()
-            passed_s, looked_s = min(2 * _WATCH_S, time.monotonic() - looked_s), time.monotonic()  # we may have paused
-            for name, state in survey.items():
-                self._absent_s[name] = 0.0 if state else self._absent_s[name] + passed_s
+            passed_s, looked_s = min(REMOVAL_S / 3, time.monotonic() - looked_s), time.monotonic()  # we may have paused
+            listed = view.members if isinstance(view := survey[self._name], Running) else {}
+            absent = (member.member_id for name, member in listed.items() if name in survey and not survey[name])
+            self._absent_s = {each: self._absent_s.get(each, -passed_s) + passed_s for each in absent}
             has_started = self._settled or looked_s - started_s > _START_S
             if has_started and await self._has_lost_quorum(survey):
                 log.warning("stopping: there is no quorum, and only a recovery can bring one back")
@@ -109,18 +111,26 @@ class _Run:
             if not self._is_open and len(view.voters) >= MIN_VOTERS:
                 await self._peers.let_controllers_in()
                 self._is_open = True
+        return await self._remove_the_absent(view)
+
+    async def _remove_the_absent(self, view: Running) -> None:
+        """Only the leader does, since a member that it cannot reach is of no use to it."""
         for name, member in view.members.items():
-            removable = len(view.voters) > MIN_VOTERS or not member.votes
-            if removable and self._absent_s[name] >= REMOVAL_S and await self._peers.leads():
+            has_stopped = member.votes and member.has_run and name in self._peers.refusing
+            absent_s = self._absent_s.get(member.member_id, 0.0)
+            is_due = absent_s >= (STOPPED_REMOVAL_S if has_stopped else REMOVAL_S)
+            if is_due and (len(view.voters) > MIN_VOTERS or not member.votes) and await self._peers.leads():
+                if has_stopped and not await self._peers.still_refuses(name):
+                    continue
                 await self._peers.remove(member.member_id)
-                log.warning("removed %s, which has been absent for %.0f s", name, self._absent_s[name])
-                break
-        return None
+                log.warning("removed %s, which has been absent for %.0f s", name, absent_s)
+                return
 
     async def _settle(self, view: Running) -> None:
         """The survey that showed agreement came first, so the write is committed by these voters alone."""
         index = await self._peers.applied_index()
-        if await self._peers.can_write(through_own=True) and (await self._peers.survey())[self._name] == view:
+        has_committed = len(view.voters) == 1 or await self._peers.can_write(through_own=True)
+        if has_committed and (await self._peers.survey())[self._name] == view:
             await asyncio.to_thread(self._store.settle, Settled(view.voters, view.voter_ids, index))
             voters = ", ".join(sorted(view.voters))
             log.info("the voters are now %s" if self._settled else "caught up, and voting; the voters are %s", voters)
