@@ -44,7 +44,7 @@ def read_log(data: Path) -> Log | None:
     """None if etcd would find no entry in this data folder."""
     snapshot = last = LogEnd(0, 0)
     member_id, changes = 0, dict[int, bytes]()
-    for record in (record for path in _files(data) for record in _records(path)):
+    for record in (record for path in _recent_files(data) for record in _records(path)):
         numbers, body = _fields(record.body)
         if record.kind == _METADATA:
             member_id = numbers.get(1, 0)
@@ -127,6 +127,13 @@ def _write(key: str, value: bytes | None) -> bytes:
 
 def _files(data: Path) -> list[Path]:
     return [path for path in sorted(data.glob("member/wal/*.wal")) if path.stat().st_size]
+
+
+def _recent_files(data: Path) -> list[Path]:
+    """Those with entries since the last snapshot but one, as the last may be torn. Names end in their first index."""
+    files, snapshots = _files(data), sorted(data.glob("member/snap/*.snap"))
+    since_index = int(snapshots[-2].stem[-16:], 16) if len(snapshots) > 1 else 0
+    return files[max(0, sum(int(path.stem[-16:], 16) <= since_index for path in files) - 1) :]
 
 
 def _records(path: Path) -> Iterator[_Record]:
