@@ -1,5 +1,8 @@
 # Running etcd so that an old disk cannot vote
 
+What the members do without a quorum has since been replaced: see [ledger-healing.md](ledger-healing.md). This page
+describes the rules at 387ceda.
+
 ## The problem
 
 A and B commit while C is down. A stops. B returns with yesterday's disk, and C returns. They elect a leader, and the

@@ -3,6 +3,7 @@
 import os
 from base64 import b64decode, b64encode
 from pathlib import Path
+from types import SimpleNamespace
 from typing import Any
 
 import pytest
@@ -11,6 +12,7 @@ from duecast.config import Cluster
 from duecast.ledger import Deposed, Ledger
 from duecast.ledger.etcd import Etcd, Json
 from duecast.ledger.layout import PAGE_BYTES, Changes, Keys
+from duecast.model.protocol import RECOVERY_KEY
 from tests.mover.rig import Rig
 
 LEADER = Keys("duecast").leader.encode()
@@ -82,3 +84,15 @@ async def test_a_leader_that_has_lost_its_key_can_write_nothing(
         with pytest.raises(Deposed):
             await term.commit(changes)
         assert etcd.values == before
+
+
+async def test_the_first_leader_after_a_forced_recovery_hears_of_it_before_it_leads(
+    etcd: FakeEtcd, cluster: Cluster
+) -> None:
+    applied: dict[str, bytes | None] = {}
+    follower: Any = SimpleNamespace(warm=True, apply=applied.update)
+    etcd.values[Keys("duecast").forced.encode()] = b"1234", 1
+    async with Ledger(cluster, next(iter(cluster.controllers))) as ledger:
+        await ledger.snapshot()
+        await ledger.campaign(follower)
+        assert applied == {RECOVERY_KEY: b"1234"}

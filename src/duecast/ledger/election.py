@@ -1,6 +1,6 @@
 """Following the log, and taking the lead.
 
-The transaction that takes the leader key also appends an empty entry, on condition that the log ends where the
+The transaction that takes the leader key also appends an entry, on condition that the log ends where the
 candidate's mirror does. So whoever wins has read everything, and its follower has applied it.
 """
 
@@ -107,7 +107,10 @@ class Ledger:
                 if vacant and ready and (term := await self._stand()):
                     break
                 await asyncio.sleep(_POLL_S)
-            self._term, self._mirror.unapplied = term, None
+            self._term = term
+            if follower:  # the term's first entry may tell of a forced recovery
+                self._update(follower)
+            self._mirror.unapplied = None
         log.info("leading", extra={"term": term.number, "keys": len(term.saved)})
         return term
 
@@ -147,9 +150,9 @@ class Ledger:
 
     async def _stand(self) -> Term | None:
         keys, start = self._keys, self._mirror.position
-        # Movers refuse a lower term than they have seen. The clock keeps terms rising even if the ledger goes back.
         changes = {RECOVERY_KEY: self._forced} if self._forced else {}
         batch = await layout.pack(changes) if changes else b""
+        # Movers refuse a lower term than they have seen. The clock keeps terms rising even if the ledger goes back.
         entry = Entry(start, start.after(batch, max(start.term + 1, int(time.time()))), batch)
         as_seen = equals(keys.forced, self._forced) if self._forced else created_at(keys.forced, 0)
         caught_up = equals(keys.head, layout.encode_head(start)) if start.offset else created_at(keys.head, 0)
