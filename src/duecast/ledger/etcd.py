@@ -97,8 +97,18 @@ class Etcd:
         return Outcome(await self.call("kv/txn", body, reply_bytes=reply_bytes))
 
     async def read(self, *ranges: Json, reply_bytes: int = 0) -> list[dict[str, bytes]]:
-        """Reads all the ranges at one moment, which is no earlier than the call."""
-        return (await self.transact([], list(ranges), reply_bytes=reply_bytes)).ranges
+        """Reads all the ranges at one moment, which is no earlier than the call.
+
+        It uses no transaction, since etcd 3.5.1 panics if a caller hangs up during one that only reads. Hedged calls do
+        that to a healthy member just as a new leader is elected, which would turn one lost member into two.
+        """
+        first, *others = (each["request_range"] for each in ranges)
+        reply = await self.call("kv/range", first, reply_bytes=reply_bytes)
+        replies = [reply]
+        for other in others:
+            at_that_moment = other | {"revision": reply["header"]["revision"]}
+            replies.append(await self.call("kv/range", at_that_moment, reply_bytes=reply_bytes))
+        return [_values(each.get("kvs", ())) for each in replies]
 
     async def _post(self, address: str, path: str, request: bytes, headers: dict[str, str]) -> Json:
         url, hostname = f"https://{address}/v3/{path}", self._identities.get(address)
@@ -123,7 +133,7 @@ class Outcome:
         self.succeeded = bool(reply.get("succeeded"))
         self.revision = int(reply["header"]["revision"])
         found = [one["response_range"].get("kvs", ()) for one in reply.get("responses", ()) if "response_range" in one]
-        self.ranges = [{_key(pair): b64decode(pair.get("value", "")) for pair in pairs} for pairs in found]
+        self.ranges = [_values(pairs) for pairs in found]
         self.created = {_key(pair): int(pair["create_revision"]) for pairs in found for pair in pairs}
 
 
@@ -150,6 +160,10 @@ def equals(key: str, value: bytes) -> Json:
 
 def _text(key: str) -> str:
     return b64encode(key.encode()).decode()
+
+
+def _values(pairs: list[Json]) -> dict[str, bytes]:
+    return {_key(pair): b64decode(pair.get("value", "")) for pair in pairs}
 
 
 def _key(pair: Json) -> str:
