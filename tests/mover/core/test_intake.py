@@ -44,6 +44,20 @@ def test_a_booking_moves_to_the_front_when_its_round_begins_and_waits_behind_two
     assert chunks_of(story.asks("x")) == [99]
 
 
+@pytest.mark.parametrize("booked", [True, False])
+def test_work_ahead_that_trickles_in_gives_way_to_a_due_booking_and_to_nothing_else(booked: bool) -> None:
+    story = Story()
+    story.order(pull("x", fetch(0, 90)))
+    story.offer("x")
+    slow, _ = story.asks("x")
+    story.order(pull("x", fetch(0, 90), fetch(99, 100, 0 if booked else None)))
+    for _ in range(4):
+        story.piece("x", slow, 1000)
+        story.wait(0.125)
+    assert chunks_of(story.asks("x"))[:1] == ([99] if booked else [])
+    assert bool(story.sent("x", Cancel)) == booked
+
+
 def test_a_chunk_that_the_neighbour_lacks_blocks_nothing_and_is_asked_for_once_it_is_there() -> None:
     story = Story()
     story.order(pull("x", fetch(0, 1, 0), fetch(7, 8)))

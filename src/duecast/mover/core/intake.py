@@ -182,6 +182,7 @@ class Intake:
             if not inlet.connected:
                 continue
             self._expire(inlet, now_s)
+            self._preempt(inlet, now_s)
             if inlet.wants_ping(now_s, in_crew=self.dealt is not None):
                 self._send(inlet, inlet.ping(now_s))
             if probe := inlet.probe(slot):
@@ -219,8 +220,11 @@ class Intake:
         if overdue := self._claims.get(picked):
             self._cancel(overdue)
         offset = stock.received_bytes.get(chunk, 0)
-        due_s = now_s + self._timing.stall_s + 3 * (inlet.asked_bytes + size_bytes - offset) / inlet.bytes_per_s
+        ample_s = 3 * (inlet.asked_bytes + size_bytes - offset) / inlet.bytes_per_s
+        due_s = now_s + self._timing.stall_s + ample_s
         claim = Claim(next(self._serials), inlet.neighbour, stock, chunk, now_s, due_s, offset, size_bytes, offset)
+        if not inlet.picker.is_due and chunk != MANIFEST:
+            claim.yields_s = now_s + inlet.round_trip_s + self._timing.queue_s + ample_s
         self._claims[picked] = claim
         inlet.add(claim)
         stock.coming |= as_chunks(chunk)
@@ -246,6 +250,16 @@ class Intake:
             if until_s <= now_s:
                 del inlet.shunned[dataset]
                 inlet.picker.wake(dataset, chunks)
+
+    def _preempt(self, inlet: Inlet, now_s: float) -> None:
+        """Work ahead that the sender is slow to read, as from many tiny files, must not hold up a due booking."""
+        ahead = [claim for claim in inlet.claims.values() if claim.yields_s is not None]
+        if not any(claim.yields_s and claim.yields_s < now_s for claim in ahead):
+            return
+        waiting = any(claim.yields_s is None and claim.chunk != MANIFEST for claim in inlet.claims.values())
+        if waiting or inlet.picker.pick(lambda fetch: self._first_available(inlet, fetch), due_only=True):
+            for claim in ahead:
+                self._cancel(claim)
 
     def _follow_rate(self, inlet: Inlet, leader_s: float) -> None:
         rate_bps = rate_at(inlet.pull.rates, leader_s)

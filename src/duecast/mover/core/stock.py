@@ -81,6 +81,8 @@ class Claim:
     offset: int
     overdue: bool = False
     """Any other link may take it over. Until one does it goes on, so a sole holder is never given up."""
+    yields_s: float | None = None
+    """For work ahead, when it has taken so long that a due booking may cancel it."""
 
     @property
     def left_bytes(self) -> int:
