@@ -107,7 +107,9 @@ def machine_load() -> float:
 
 def probe(store: Store) -> Work:
     """Returns the seconds that each kind of work costs."""
-    with store.scratch() as folder:
+    with store.scratch() as unused:
+        # Opening a store makes the folders above it, and a lead's way into its store may be gone by then.
+        folder = unused.parent.resolve(strict=True) / unused.name
         try:
             with open_store(folder, ()) as scratch:
                 tiny_s = min(_land_s(_arrive(scratch, 1, 10)) for _ in range(3))

@@ -8,7 +8,8 @@ from pathlib import Path
 import psutil
 import pytest
 
-from duecast.model.errors import Conflict
+from duecast.model.errors import Conflict, Invalid
+from duecast.mover.calibration import probe
 from duecast.mover.crew.seat import Seat
 from duecast.mover.crew.stores import FollowerStore, LeadStore
 from duecast.mover.store.disk import locked, open_store
@@ -260,3 +261,11 @@ def test_a_chunk_is_not_marked_if_its_sync_failed_on_the_thread_that_places_the_
     with suppress(OSError):
         follower.confirm(1)
     assert not follower.stored.held
+
+
+def test_a_replaced_lead_that_measures_its_store_makes_no_second_door(site: Site) -> None:
+    _, replaced, _ = site.lead()
+    site.lead()
+    with suppress(OSError, Invalid):
+        probe(replaced)
+    assert [door.is_symlink() for door in site.folder.glob("crew/door@*")] == [True]
