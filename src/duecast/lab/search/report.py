@@ -59,6 +59,8 @@ def _print_verdict(verdict: Verdict) -> None:
     )
     for failure in verdict.failures:
         console.print(f"  {failure}", style="red")
+    if verdict.failures and verdict.stolen_share >= 0.01:
+        console.print(f"  This machine's host withheld {verdict.stolen_share:.0%} of the CPU time that it wanted.")
 
 
 def print_summary(verdicts: Sequence[Verdict]) -> None:

@@ -31,6 +31,8 @@ class Verdict(Struct, frozen=True):
     longest_wait_s: float = 0.0
     file_system: str = ""
     crash: str = ""
+    stolen_share: float = 0.0
+    """Of the CPU time that a virtual machine wanted, the share that its host gave to others. It excuses nothing."""
 
     @property
     def failures(self) -> list[str]:
@@ -59,12 +61,14 @@ def run_trial(workload: Workload, folder: Path, *, shaped: bool = True) -> Verdi
     ):
         users, crash = Users(lab, workload, disk_work), ""
         users.write_files()
+        ticks = _cpu_ticks()
         try:
             lab.start()
             asyncio.run(users.play())
             lab.raise_if_crashed()
         except LabError as error:
             crash = str(error)
+    busy, stolen = (now - before for now, before in zip(_cpu_ticks(), ticks, strict=True))
     evidence = users.evidence
     (folder / "evidence.json").write_bytes(msgspec.json.encode(evidence))
     (folder / "events.jsonl").write_bytes(msgspec.json.Encoder().encode_lines(users.events))
@@ -75,4 +79,11 @@ def run_trial(workload: Workload, folder: Path, *, shaped: bool = True) -> Verdi
         longest_wait_s=max((call.wait_s for call in evidence.calls if not call.may_be_slow), default=0.0),
         file_system=", ".join(sorted(set(lab.file_systems.values()))) or "one shared file system",
         crash=crash,
+        stolen_share=stolen / max(1, busy + stolen),
     )
+
+
+def _cpu_ticks() -> tuple[int, int]:
+    """The busy and the stolen ones, since the machine started."""
+    user, nice, system, _, _, hard, soft, stolen = map(int, Path("/proc/stat").read_text().split()[1:9])
+    return user + nice + system + hard + soft, stolen

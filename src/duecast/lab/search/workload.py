@@ -137,6 +137,7 @@ class _Draw:
             self._twins: 2,
             self._rush: 1,
             self._fan_out: 2,
+            self._shared_path: 2,
             self._planned_work: 4,
         }
         chosen = list(uses) if self._short else self._random.sample(list(uses), self._random.randint(3, 9))
@@ -271,6 +272,16 @@ class _Draw:
         """One site reads many tiny files for all the others."""
         tree = self._tiny_tree(self._count(3000, 40_000))
         self._ask(tree, None, destinations=tuple(site for site in self._sites if site != tree.site))
+
+    def _shared_path(self) -> None:
+        """Tiny files, which are slow to read, take the same way as large ones that are wanted at once."""
+        source, at_s = self._source(), self._moment_s() / 2
+        destinations = self._destinations(source)
+        tiny = self._tiny_tree(self._count(10_000, 60_000), site=source)
+        self._ask(tiny, self._random.choice((PATIENT_S, None)), at_s=at_s, destinations=destinations)
+        for _ in range(self._count(2, 8)):
+            large = self._large_tree(self._between(0.1, 6), site=source)
+            self._ask(large, None, at_s=at_s + self._random.uniform(-1, 3), destinations=destinations)
 
     def _planned_work(self) -> None:
         link = self._random.choice(self._topology.links)
