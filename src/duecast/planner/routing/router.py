@@ -75,7 +75,7 @@ class Router:
     ) -> None:
         """`tolls` multiplies each link's price, and infinity closes the link.
 
-        A `rough` search makes one attempt, with half as many stripes, on trees that are found without local search.
+        A `rough` search makes one attempt, with half as many stripes, and with no local search or earliness tolls.
         """
         self._backbone, self._timetable, self.window, self.tolls = backbone, timetable, window, tolls
         self._prices, self._budget, self._rough = prices, budget, rough
@@ -146,14 +146,11 @@ class Router:
         holders, wanted = self._backbone.mask(sources), self._backbone.mask(sinks)
         graph, left, smallest = self._backbone.graph, len(chunks), -(-len(chunks) // self._stripes)
         detours, fruitless, ran_full = np.ones(len(self._free)), 0, set()
-        early = earliness(self._window, np.arange(len(self._free)), self._chunk_bytes, 2 * smallest)
-        for_earliness = self._prices.for_earliness
+        early = self._earliness_tolls(np.arange(len(self._free)), smallest)
         for trees in range(MAX_TREES):
             if (trees or not self._found) and self._is_cut_off(holders, wanted, left, thorough=trees > 0):
                 return False
-            tree = self._cheapest_tree(
-                holders, wanted, detours * (1 + for_earliness * early), shallow=fruitless > MAX_FRUITLESS_TREES // 2
-            )
+            tree = self._cheapest_tree(holders, wanted, detours * early, shallow=fruitless > MAX_FRUITLESS_TREES // 2)
             if not len(tree):
                 return False
             room, parents = self._room_on(tree), parents_in(graph, tree)
@@ -162,7 +159,7 @@ class Router:
                 self._book(
                     tree, numbered(book_late(room, tree, parents, self._window.first, left - count, left), chunks)
                 )
-                early[tree] = earliness(self._window, tree, self._chunk_bytes, 2 * smallest)
+                early[tree] = self._earliness_tolls(tree, smallest)
                 left, fruitless, self._placed = left - count, 0, self._placed + count
             if not left:
                 return True
@@ -175,6 +172,12 @@ class Router:
         behind = graph.head[tree[_subtree(parents, narrowest)]]
         self.bottlenecks, self.stranded = sorted(ran_full), frozenset(behind[wanted[behind]].tolist())
         return False
+
+    def _earliness_tolls(self, links: Ints, stripe_chunks: int) -> Floats:
+        """A factor on each link's price that grows with how early the next two stripes would have to be booked."""
+        if self._rough:
+            return np.ones(len(links))
+        return 1 + self._prices.for_earliness * earliness(self._window, links, self._chunk_bytes, 2 * stripe_chunks)
 
     def _is_cut_off(self, holders: Bools, wanted: Bools, chunks: int, *, thorough: bool) -> bool:
         """Whether some cut has too little room left, even with no regard to time. It saves a long search."""

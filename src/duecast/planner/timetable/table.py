@@ -166,14 +166,7 @@ def _sum_gaps(
         for block in range(first // BLOCK_ROUNDS, (end + BLOCK_ROUNDS - 1) // BLOCK_ROUNDS):
             start, stop = block * BLOCK_ROUNDS, min(booked.shape[1], (block + 1) * BLOCK_ROUNDS)
             if not summaries[link, block, _SMALLEST]:
-                gaps, smallest, largest = 0, UNLIMITED, 0
-                for column in range(start, stop):
-                    gap = limit[pattern[link], column] - booked[link, column]
-                    if gap > 0:
-                        gaps, smallest, largest = gaps + gap, min(smallest, gap), max(largest, gap)
-                summaries[link, block, _TOTAL] = gaps
-                summaries[link, block, _SMALLEST] = smallest
-                summaries[link, block, _LARGEST] = largest
+                _summarize(limit, pattern, booked, summaries, link, block)
             if first <= start and stop <= end and summaries[link, block, _SMALLEST] >= least:
                 total += summaries[link, block, _TOTAL]
             elif summaries[link, block, _LARGEST] >= least:
@@ -187,16 +180,29 @@ def _sum_gaps(
         free[index] = total
 
 
+@leaf_kernel
+def _summarize(limit: Ints, pattern: Ints, booked: Ints, summaries: Ints, link: int, block: int) -> None:
+    total, smallest, largest = 0, UNLIMITED, 0
+    for column in range(block * BLOCK_ROUNDS, min(booked.shape[1], (block + 1) * BLOCK_ROUNDS)):
+        gap = limit[pattern[link], column] - booked[link, column]
+        if gap > 0:
+            total, smallest, largest = total + gap, min(smallest, gap), max(largest, gap)
+    summaries[link, block, _TOTAL] = total
+    summaries[link, block, _SMALLEST] = smallest
+    summaries[link, block, _LARGEST] = largest
+
+
 @kernel
 def earliness(window: Window, links: Ints, chunk_bytes: int, chunks: int) -> Floats:
     """How far before the window's end the last room for so many chunks lies on each link, as a share of the window."""
-    free_bytes(window, links, UNLIMITED)  # brings the summaries up to date
-    limit, booked, summaries = window.limit, window.booked, window.summaries
+    limit, pattern, booked, summaries = window.limit, window.pattern, window.booked, window.summaries
     shares, first, last = np.ones(len(links)), window.first - window.origin, window.end - window.origin - 1
     for index, link in enumerate(links):
-        left_bytes, total, column, own = chunks * chunk_bytes, 0.0, last, window.pattern[link]
+        left_bytes, total, column, own = chunks * chunk_bytes, 0.0, last, pattern[link]
         while left_bytes and column >= first:
             block, gap, width = column // BLOCK_ROUNDS, 0, 1
+            if not summaries[link, block, _SMALLEST]:
+                _summarize(limit, pattern, booked, summaries, link, block)
             whole_block = (column + 1) % BLOCK_ROUNDS == 0 and column + 1 - BLOCK_ROUNDS >= first
             whole_block = whole_block and summaries[link, block, _SMALLEST] >= chunk_bytes
             if summaries[link, block, _LARGEST] < chunk_bytes:
