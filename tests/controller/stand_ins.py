@@ -6,6 +6,7 @@ A stand-in publishes the path `/<size in bytes>/<name>`, and reports each ordere
 """
 
 import asyncio
+import gc
 import hashlib
 import itertools
 import ssl
@@ -25,7 +26,7 @@ from duecast.lab.records import append_line
 from duecast.model import chunks
 from duecast.model.api import Publication
 from duecast.model.dataset import Dataset, chunk_bytes_for
-from duecast.model.orders import FOLLOW, INVITATION, KNOCK, Fetch, Holding, Inventory, Orders
+from duecast.model.orders import FOLLOW, INVITATION, KNOCK, Duty, Fetch, Holding, Inventory, Orders
 from duecast.mover.control import pause_s
 from duecast.mover.dialer import MAX_ORDERS_BYTES, cut
 from duecast.net import tls
@@ -51,7 +52,7 @@ class StandIn:
         self._streams: dict[aiohttp.ClientWebSocketResponse, _Stream] = {}
         self._orders = Orders(site, 0, 0, 0.0, (), {}, ())
         self._fetches: list[Fetch] = []
-        self._wholes: dict[str, int] = {}
+        self._duties: dict[str, Duty] = {}
         self._promises: dict[str, tuple[str, ...]] = {}
         self._numbers = itertools.count(1)
         self._socket: aiohttp.ClientWebSocketResponse | None = None
@@ -111,9 +112,9 @@ class StandIn:
     def _obey(self, orders: Orders) -> None:
         self._orders = orders
         self._fetches = sorted((f for pull in orders.pulls for f in pull.fetches), key=lambda f: -f.round)
-        self._wholes = {duty.dataset.id: duty.dataset.whole for duty in orders.duties if duty.promises}
-        self._promises = {duty.dataset.id: tuple(dict(duty.promises)) for duty in orders.duties if duty.promises}
-        for id in self._landed & self._promises.keys():
+        self._duties = {duty.dataset.id: duty for duty in orders.duties if duty.promises}
+        self._promises = {id: tuple(dict(self._duties[id].promises)) for id in self._landed & self._duties.keys()}
+        for id in self._promises:
             self._note_change(id)
         line = {"event": "orders", "site": self._site, "planned_s": orders.planned_s, "leader_s": time.time()}
         append_line(Layout(self._cluster.path.parent).record(self._site), line)
@@ -123,8 +124,9 @@ class StandIn:
             fetch = self._fetches.pop()
             self._held[fetch.dataset] = self._held.get(fetch.dataset, 0) | chunks.span(fetch.first, fetch.end)
             self._note_change(fetch.dataset)
-            if self._held[fetch.dataset] == self._wholes.get(fetch.dataset):
+            if (duty := self._duties.get(fetch.dataset)) and self._held[fetch.dataset] == duty.dataset.whole:
                 self._landed.add(fetch.dataset)
+                self._promises[fetch.dataset] = tuple(dict(duty.promises))
 
     def _note_change(self, dataset: str) -> None:
         for stream in self._streams.values():
@@ -165,4 +167,5 @@ async def main(cluster: Cluster, sites: list[str]) -> None:
 
 
 if __name__ == "__main__":
+    gc.set_threshold(1_000_000)  # one process reads the orders of many sites
     asyncio.run(main(load_cluster(Path(sys.argv[1])), sys.argv[2:]))

@@ -248,6 +248,20 @@ def test_a_busy_site_hears_of_a_distant_promise_soon_and_of_a_near_one_at_once()
     assert len(stage.orders["b"].duties) == 1002
 
 
+def test_a_busy_site_is_not_sent_all_its_orders_for_each_completion_but_hears_of_a_cancellation_soon() -> None:
+    stage = Stage("a-b")
+    *_, done, cancelled = [stage.promise("a", "b", 1, 40_000) for _ in range(1000)]
+    stage.wait(6)
+    stage.promise("a", "b", 1, 120)
+    before = stage.orders["b"]
+    stage.verify("b", done.dataset, 1, landed=True)
+    assert stage.view(done).state == "complete"
+    assert stage.orders["b"] is before
+    stage.core.cancel(cancelled.id, CALLER, stage.now_s)
+    stage.commit()
+    assert len(stage.orders["b"].duties) == 999
+
+
 @pytest.mark.parametrize(("within_s", "ordered"), [(120, {"a", "b", "c"}), (4000, set())])
 def test_a_yes_that_is_due_soon_is_ordered_by_the_commit_that_saves_it(within_s: float, ordered: set[str]) -> None:
     stage = Stage("a-b b-c")

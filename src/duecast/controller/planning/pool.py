@@ -88,6 +88,8 @@ class _Worker:
     """What it is searching for. Unless it is among the job's workers, nobody wants the result any more."""
     began_s: float = 0.0
     heard_s: float = 0.0
+    searched_s: float = 0.0
+    """By its own clock. Ours would count a pause of this thread too, and make an honest caller look like a flood."""
 
     def flush(self) -> None:
         if self.updates and not self.writer.is_closing():
@@ -187,7 +189,7 @@ class Pool:
 
     def _assign(self, job: Job, worker: _Worker) -> None:
         worker.job, worker.began_s = job, time.monotonic()
-        worker.heard_s = worker.began_s
+        worker.heard_s, worker.searched_s = worker.began_s, 0.0
         job.workers.append(worker)
         job.begun = True
         self._queues[job.caller].running += 1
@@ -209,6 +211,8 @@ class Pool:
     def _hear(self, worker: _Worker, message: object) -> None:
         job, worker.heard_s = worker.job, time.monotonic()
         assert job, "a worker speaks only of its search"
+        if isinstance(message, protocol.Progress):
+            worker.searched_s = message.searched_s
         wanted = worker in job.workers
         if wanted:
             job.workers = [worker]
@@ -225,7 +229,7 @@ class Pool:
 
     def _release(self, worker: _Worker) -> None:
         if job := worker.job:
-            queue, took_s = self._queues[job.caller], time.monotonic() - worker.began_s
+            queue, took_s = self._queues[job.caller], worker.searched_s
             self._metrics.searched(took_s)
             queue.running, queue.usual_s = queue.running - 1, queue.usual_s + (took_s - queue.usual_s) / 8
             job.workers, worker.job = [each for each in job.workers if each is not worker], None

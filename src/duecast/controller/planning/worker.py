@@ -21,7 +21,7 @@ from typing import BinaryIO, NamedTuple
 
 from duecast.controller import collector
 from duecast.controller.state_machine import warm_up
-from duecast.controller.state_machine.tasks import Search, results
+from duecast.controller.state_machine.tasks import Found, Search, results
 from duecast.net.logs import log_to_stderr
 from duecast.planner.replica import Replica
 
@@ -53,7 +53,9 @@ class Loaded(NamedTuple):
 
 
 class Progress(NamedTuple):
-    """The worker is alive, and has nothing to show yet."""
+    """The worker is alive, and has nothing to show yet. It also comes just before a search's result."""
+
+    searched_s: float
 
 
 class Crashed(NamedTuple):
@@ -89,7 +91,7 @@ class _Worker:
 
         def should_stop() -> bool:
             if time.monotonic() - self._sent_s > PROGRESS_S:
-                self._send(Progress())
+                self._send(Progress(time.monotonic() - began_s))
             return time.monotonic() - began_s > run.time_left_s
 
         self._sent_s = began_s
@@ -97,6 +99,8 @@ class _Worker:
         planner.advance(run.now_s)
         try:
             for result in results(run.search, planner, should_stop):
+                if isinstance(result, Found):
+                    self._send(Progress(time.monotonic() - began_s))
                 if result is not None:
                     self._send(result)
                 should_stop()

@@ -67,6 +67,16 @@ class OrderBook:
         self._next_turn_s = turn_s + len(self._duties[site]) * TURN_FOR_EACH_DUTY_S
         self._due_s[site] = min(turn_s, self._due_s.get(site, turn_s))
 
+    def _renew_at_leisure(self, site: int) -> None:
+        """For news of what is far ahead, or over. Orders list every duty, so a busy site's are costly to repeat."""
+        gap_s = len(self._duties[site]) * max(MIN_SITES, len(self._duties)) / DUTIES_PER_S
+        self._renew_after(site, min(self._planner.settings.slot_s, gap_s))
+
+    def renew_all_of(self, dataset: str) -> None:
+        """Has every site that has a duty for the dataset get new orders soon."""
+        for site in self._sites_of.get(dataset, ()):
+            self.renew(site)
+
     def _renew_after(self, site: int, gap_s: float) -> None:
         if self._sent_s[site] == -math.inf:  # its first orders are yet to come
             return
@@ -92,13 +102,15 @@ class OrderBook:
             dataset = promise.dataset.id
             for link, round_, first, end in promise.plan.until(self.reach_round).tolist():
                 fetches[link].append(Fetch(dataset, first, end, round_, True))
-        for link in self._links_of.pop(promise.id, ()):
-            del self._booked[link][promise.id]
-            self._touch(link)
+        before = {link: self._booked[link].pop(promise.id) for link in self._links_of.pop(promise.id, ())}
         for link, listed in fetches.items():
             self._booked[link][promise.id] = listed
-            self._touch(link)
             self._renew_sender(link, promise.dataset.id)
+        for link in {**before, **fetches}:
+            old, new = before.get(link, []), fetches.get(link, [])
+            if new != old:
+                self._fetches.pop(link, None)
+                (self.renew if _adds_chunks(old, new) else self._renew_at_leisure)(self._backbone.heads[link])
         if fetches:
             self._links_of[promise.id] = list(fetches)
 
@@ -114,10 +126,6 @@ class OrderBook:
         if dataset not in self._granted[link]:
             self.renew(self._backbone.tails[link], at_once=at_once)
 
-    def _touch(self, link: int) -> None:
-        self._fetches.pop(link, None)
-        self.renew(self._backbone.heads[link])
-
     def pin(self, dataset: Dataset, sites: Iterable[int]) -> None:
         """These sites keep what they get of the dataset until `dismiss`, since a later repair may rely on it."""
         for site in set(sites) - self._sites_of[dataset.id]:
@@ -132,9 +140,8 @@ class OrderBook:
             settings = self._planner.settings
             if any(promised_s < self.reach_round * settings.round_s for _, promised_s in duty.promises):
                 self.renew(site)
-            else:  # no hurry, and orders list every duty, so the cost of each yes would grow with their number
-                gap_s = len(self._duties[site]) * max(MIN_SITES, len(self._duties)) / DUTIES_PER_S
-                self._renew_after(site, min(settings.slot_s, gap_s))
+            else:
+                self._renew_at_leisure(site)
 
     def has_duty(self, site: int, dataset: str) -> bool:
         return dataset in self._duties[site]
@@ -152,7 +159,7 @@ class OrderBook:
             del self._duties[site][dataset]
             for link in self._backbone.links_into[site]:
                 self._fetches.pop(link, None)
-            self.renew(site)
+            self._renew_at_leisure(site)
 
     def work_ahead(self, fill: Backfill, planned_s: float) -> None:
         self.fill, self._planned_s = fill, planned_s
@@ -199,6 +206,14 @@ class OrderBook:
             fetches += [fetch for fetch in self.fill.fetches.get(link, ()) if fetch.dataset in duties]
             self._fetches[link] = tuple(sorted(fetches, key=attrgetter("round")))  # stable, so booked ones stay first
         return self._fetches[link]
+
+
+def _adds_chunks(old: list[Fetch], new: list[Fetch]) -> bool:
+    """Whether the new fetches book any chunk in a round in which the old ones did not."""
+    booked: defaultdict[int, Chunks] = defaultdict(int)
+    for fetch in old:
+        booked[fetch.round] |= span(fetch.first, fetch.end)
+    return any(span(fetch.first, fetch.end) & ~booked[fetch.round] for fetch in new)
 
 
 def _merged(lists: Iterable[list[Fetch]]) -> list[Fetch]:

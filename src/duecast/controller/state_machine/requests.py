@@ -305,6 +305,8 @@ class Requests:
         record.state, record.ended_s, promise = state, now_s, self._planner.promises[record.id]
         for site in sorted(promise.destinations):
             self._handover.end_landing(promise, site)
+        if promise.destinations:  # sites are still at work on it
+            self._orders.renew_all_of(record.dataset.id)
         self._deactivate(record)
         self.warnings.cancel(record)
         self._outbox.save("plan", record.id, None)

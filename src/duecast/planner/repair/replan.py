@@ -104,7 +104,9 @@ def find_damaged(planner: Planner) -> list[Promise]:
     too_full = overbooked_rows(window)[timetable.rows].any(axis=1)
     down = planner.backbone.mask(planner.down)
     suspect = set(np.flatnonzero(too_full | down[graph.tail] | down[graph.head]).tolist())
-    damaged = dict.fromkeys(promise for promise in planner.promises.values() if promise.given_up)
+    damaged = dict.fromkeys(
+        promise for promise in planner.promises.values() if not promise.destinations <= promise.plan.served
+    )
     damaged |= dict.fromkeys(each for each in crossing(planner, suspect) if strained(planner, each).any())
     return list(damaged)
 
