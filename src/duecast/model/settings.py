@@ -78,6 +78,11 @@ class Settings(Struct, frozen=True, kw_only=True):
         return max(2.0, min(10.0, self.slot_s / 4))
 
     @property
+    def catch_up_s(self) -> float:
+        """For this long a new leader puts off routine work, to answer the callers who have waited for it."""
+        return min(2.0, self.round_s / 4)
+
+    @property
     def last_call_s(self) -> float:
         """A destination that is not complete this long before its promise is reported as a miss, whatever the cause.
 

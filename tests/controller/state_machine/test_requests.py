@@ -254,7 +254,10 @@ def test_a_busy_site_is_not_sent_all_its_orders_for_each_completion_but_hears_of
     stage.wait(6)
     stage.promise("a", "b", 1, 120)
     before = stage.orders["b"]
-    stage.verify("b", done.dataset, 1, landed=True)
+    landed = {done.dataset.id: Holding(((0, 1),), True, checked_for=(done.id,))}
+    assert stage.core.report(Inventory("b", "", stage.core._sites[1].number + 1, False, landed, 10**12), stage.now_s)
+    stage.now_s += 2
+    stage.commit()
     assert stage.view(done).state == "complete"
     assert stage.orders["b"] is before
     stage.core.cancel(cancelled.id, CALLER, stage.now_s)

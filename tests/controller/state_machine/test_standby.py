@@ -127,7 +127,7 @@ def test_bookings_come_within_reach_of_its_orders_while_it_follows() -> None:
     stage.now_s += 330
     follower.core.lead(10**6, stage.now_s)
     follower.hear_sites(standby=False)
-    (pull,) = follower.core.drain(stage.now_s + 1).orders["b"].pulls
+    (pull,) = follower.core.drain(stage.now_s + 2).orders["b"].pulls
     assert {fetch.dataset for fetch in pull.fetches if fetch.booked} == {view.dataset.id}
 
 

@@ -112,9 +112,10 @@ def test_it_stands_if_a_mover_has_restarted_and_so_may_have_forgotten_its_orders
 
 def test_it_is_neither_shown_nor_ordered_until_its_sites_have_reported() -> None:
     stage, view = unacknowledged_yes()
-    stage.now_s, stage.silent = stage.now_s + 100, {"c"}
+    stage.now_s, stage.silent, old_term = stage.now_s + 100, {"c"}, stage.orders["b"].term
     stage.fail_over()
-    stage.wait(1)
+    stage.wait(2)
+    assert stage.orders["b"].term > old_term
     with pytest.raises(Unavailable):
         ask(stage, view.dataset)
     with pytest.raises(NotFound):

@@ -73,7 +73,7 @@ class Scheduler:
         self._open: dict[Hashable, _Call] = {}
         self._replan: _Call | None = None
         self._wake = asyncio.Event()
-        self._closed = False
+        self._closed = self._has_replanned = False
 
     def __len__(self) -> int:
         """The calls that wait for the thread or for a worker."""
@@ -149,7 +149,12 @@ class Scheduler:
     def _begin_replan(self, core: Core) -> None:
         if self._replan is None and (task := core.replan_task(self._clock.now_s())):
             self._replan = _Call(REPLAN, lambda _core, _now_s: task, math.inf, waiters=1)
-            self._enqueue(self._replan)
+            if self._has_replanned or not core.settled:
+                self._enqueue(self._replan)
+            else:
+                catch_up_s = core.planner.settings.catch_up_s
+                self._replan.timer = asyncio.get_running_loop().call_later(catch_up_s, self._enqueue, self._replan)
+            self._has_replanned = True
 
     def _enqueue(self, call: _Call) -> None:
         call.asleep = False

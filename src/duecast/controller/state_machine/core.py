@@ -262,7 +262,7 @@ class Core:
         for dataset in sorted(removals := removals - self._sites[site].removals):
             self._catalogue.forget_if_gone(dataset)
         if is_first and not (was_down or removals):
-            self._orders.renew_in_turn(site, now_s)
+            self._orders.renew_after_takeover(site)
         elif is_first or inventory.full or removals:
             self._orders.renew(site, at_once=True)
         elif inventory.troubles:

@@ -15,8 +15,6 @@ from duecast.planner.backfill.fetches import Backfill
 from duecast.planner.state import Planner
 from duecast.planner.timetable.plans import Promise
 
-TURN_FOR_EACH_DUTY_S = 1e-5
-"""Several times what it takes to encode and send one."""
 DUTIES_PER_S, MIN_SITES = 8000, 40
 """Orders that are in no hurry are spaced so that, to all sites together, they list no more duties than this.
 A smaller backbone is counted as one of MIN_SITES, since each mover has to read its own too."""
@@ -40,7 +38,6 @@ class OrderBook:
         self._due_s: dict[int, float] = {}
         """The sites that need new orders, and how soon."""
         self._sent_s = [-math.inf] * len(self._backbone.names)
-        self._next_turn_s = 0.0
         self.withheld: dict[str, str] = {}
         """Requests that may yet be refused, each with its dataset. No orders fetch that, or name the request."""
 
@@ -61,11 +58,9 @@ class OrderBook:
         else:
             self._renew_after(site, 0.0)
 
-    def renew_in_turn(self, site: int, now_s: float) -> None:
-        """A new leader's first orders mostly repeat the last one's, so they are spread out between its answers."""
-        turn_s = min(max(now_s, self._next_turn_s), self._sites.began_s + self._planner.settings.round_s / 4)
-        self._next_turn_s = turn_s + len(self._duties[site]) * TURN_FOR_EACH_DUTY_S
-        self._due_s[site] = min(turn_s, self._due_s.get(site, turn_s))
+    def renew_after_takeover(self, site: int) -> None:
+        """A new leader's first orders mostly repeat the last one's, so the callers who have waited go first."""
+        self._due_s.setdefault(site, self._sites.began_s + self._planner.settings.catch_up_s)
 
     def _renew_at_leisure(self, site: int) -> None:
         """For news of what is far ahead, or over. Orders list every duty, so a busy site's are costly to repeat."""
