@@ -63,6 +63,11 @@ controllers and movers a submission was answered 7 to 12 s after the reboot. Wit
 membership changes, surveys whose answers come at different times, cut links, removals at any moment, and disks that go
 back to any earlier state. It is a random search, not a proof.
 
+| Members | Seeds | Writes | Recoveries | Of those, without a member | Writes lost, or on one disk | Left to the operator |
+|---|---|---|---|---|---|---|
+| 3 | 18,000 | 618,627 | 80,074 | 10,007 | 0 | 37 |
+| 5 | 8,000 | 418,753 | 19,193 | 3,919 | 0 | 1 |
+
 To see whether it can find anything, we broke the rules in six ways, with three members and up to 600 seeds:
 
 | Mutation | A write is lost at seed |
@@ -83,6 +88,9 @@ ten seconds while still replicating to it, so we left it; nothing is lost, and `
 
 **Real members.** `python -m bench.ledger chaos` overlaps kills, restarts, freezes, partitions and a lost or old disk, now
 with pauses long enough for removals.
+
+Twelve runs of 40 rounds, half with three members and half with five, and half on etcd 3.4.23 and half on 3.5.1: 2,100
+faults and 265,350 acknowledged commits. None was lost, and no run was stuck.
 
 ## What went wrong
 

@@ -8,6 +8,7 @@ import time
 import zlib
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
 from contextlib import asynccontextmanager, suppress
+from typing import Any
 
 import aiohttp
 import msgspec
@@ -23,7 +24,7 @@ from duecast.model.chunks import MAX_CHUNKS
 from duecast.model.errors import Invalid, NotFound
 from duecast.model.orders import Holding, Inventory
 from duecast.mover.dialer import cut
-from duecast.net import tls
+from duecast.net import sockets, tls
 from tests.cluster.fixtures import RATE_BPS, publish_noise
 from tests.controller.api.test_access import as_site, inventory
 from tests.controller.records import session
@@ -121,16 +122,25 @@ async def attack(attacker: Callable[[], Awaitable[None]], connections: int) -> A
             task.cancel()
 
 
+class Talker(asyncio.Protocol):
+    """Hears nothing. On Duecast's own transport, since asyncio's may not close its socket before the test ends."""
+
+    transport: Any = None
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self.transport = transport
+
+
 async def send_for_ever(address: str, context: ssl.SSLContext, head: bytes, part: bytes) -> None:
-    _, writer = await asyncio.open_connection(*split_address(address), ssl=context)
+    await sockets.connect(split_address(address), context, "anyone", talker := Talker())
     try:
-        writer.write(head)
-        while not writer.is_closing():
-            writer.write(part)
-            await writer.drain()
+        talker.transport.write(head)
+        while not talker.transport.is_closing():
+            if not talker.transport.get_write_buffer_size():
+                talker.transport.write(part)
             await asyncio.sleep(0.01)
     finally:
-        tls.abort(writer.transport)
+        talker.transport.abort()
 
 
 async def cpu_share_while_others_are_served(lab: Lab, daemon: str, name: str) -> float:

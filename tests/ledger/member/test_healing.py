@@ -1,9 +1,11 @@
 """One member is gone for good, and others reboot. `under_load` checks at the end that nothing acknowledged is lost."""
 
 import asyncio
+import tomllib
 from collections.abc import Callable
 
 import pytest
+import tomli_w
 
 from duecast.ledger.etcd import Etcd, delete
 from duecast.ledger.member.store import Store
@@ -97,3 +99,19 @@ async def test_the_voters_are_read_from_a_snapshot_once_the_log_has_been_cut(loo
         await loopback.kill(*loopback.names)
         assert Store(loopback.lab.cluster, late).inspect().settled == frozenset((first, second, late))
         await loopback.start(*loopback.names)
+
+
+async def test_three_members_become_five_as_the_guide_says(labs: Labs) -> None:
+    members = Members(lab := labs.make(shaped=False, members=5))
+    with_five, three = lab.layout.daemons_file.read_text(), members.names[:3]
+    file = tomllib.loads(with_five)
+    del file["ledger"]["members"][3:]
+    lab.layout.daemons_file.write_text(tomli_w.dumps(file))
+    await members.start(*three)
+    async with under_load(lab.cluster) as load:
+        lab.layout.daemons_file.write_text(with_five)
+        for name in three:
+            await reboot(members, load, lab.daemons.kill, name)
+        await members.start(*members.names[3:])
+        await members.settle_on(*members.names)
+        assert load.depositions == 0
