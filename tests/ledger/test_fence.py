@@ -27,6 +27,8 @@ class FakeEtcd:
         self._revision = 1
 
     async def call(self, path: str, body: Json, **_: Any) -> Json:
+        if path == "kv/range":
+            return {"header": {"revision": self._revision}, **self._apply("request_range", body)["response_range"]}
         if path != "kv/txn":
             return {"ID": self._revision, "result": {"TTL": 2}}
         succeeded = all(map(self._holds, body["compare"]))

@@ -107,9 +107,11 @@ async def test_three_members_become_five_as_the_guide_says(labs: Labs) -> None:
     file = tomllib.loads(with_five)
     del file["ledger"]["members"][3:]
     lab.layout.daemons_file.write_text(tomli_w.dumps(file))
+    lab.reread_cluster_file()
     await members.start(*three)
     async with under_load(lab.cluster) as load:
         lab.layout.daemons_file.write_text(with_five)
+        lab.reread_cluster_file()
         for name in three:
             await reboot(members, load, lab.daemons.kill, name)
         await members.start(*members.names[3:])

@@ -7,6 +7,7 @@ same path with the end of its log. One question thus tells whether a member is r
 import asyncio
 import errno
 import socket
+from base64 import b64decode
 from collections.abc import AsyncIterator, Callable
 from contextlib import asynccontextmanager, suppress
 from http import HTTPStatus
@@ -124,8 +125,8 @@ class Peers:
     async def let_controllers_in(self) -> None:
         """After a recovery. A controller that led before it must first have seen its lease run out."""
         key, own = self._keys.leader, self.own.address
-        (found,) = Outcome(await self._etcd.ask(own, "kv/txn", {"success": [get(key)]}, _ANSWER_S)).ranges
-        if (claim := found.get(key, b"")).startswith(SHUT):
+        claim = _value(await self._etcd.ask(own, "kv/range", get(key)["request_range"], _ANSWER_S))
+        if claim and claim.startswith(SHUT):
             for lease in (leases := (await self._etcd.ask(own, "lease/leases")).get("leases", ())):
                 await self._etcd.ask(own, "lease/revoke", lease, _ANSWER_S)
             await asyncio.sleep(LEASE_S if leases else 0)
@@ -192,11 +193,11 @@ class Peers:
 
         Any member lists them as it has applied them, so the list must come from the one that answered the read.
         """
-        read = await self._etcd.call("kv/txn", {"success": [get(self._keys.removing)]})
+        read = await self._etcd.call("kv/range", get(self._keys.removing)["request_range"])
         listed = await self._etcd.call("cluster/member/list", {})
         if listed["header"]["member_id"] != read["header"]["member_id"]:
             raise Unavailable("the members could not be listed by one that is known to be up to date")
-        return Outcome(read).ranges[0].get(self._keys.removing), list(listed["members"])
+        return _value(read), list(listed["members"])
 
     def _is_own(self, member: Json) -> bool:
         return member.get("name") == self.own.name or url(self.own.peer_address) in member["peerURLs"]
@@ -222,6 +223,11 @@ class Peers:
             return None
         listed = [Listed(one.id, one.peer_urls[0], not one.learner, bool(one.client_urls)) for one in members]
         return Running({self._names.get(one.peer_url, str(one.member_id)): one for one in listed}) if listed else None
+
+
+def _value(reply: Json) -> bytes | None:
+    """Of the one key that was read."""
+    return next((b64decode(pair["value"]) for pair in reply.get("kvs", ())), None)
 
 
 async def _listen(address: str) -> socket.socket:
