@@ -2,6 +2,7 @@
 
 import asyncio
 import errno
+import math
 import multiprocessing
 import os
 import random
@@ -16,9 +17,11 @@ import pytest
 from aiohttp import ClientSession, ClientWebSocketResponse, WSMsgType, web
 
 from duecast.config import Cluster
+from duecast.lab.files import write_noise
 from duecast.model.causes import DiskFull, SiteFailure, StorageFailed
 from duecast.model.chunks import span
 from duecast.model.dataset import Dataset
+from duecast.model.orders import Duty, Fetch, Orders, Pull
 from duecast.mover import inbox, protocol
 from duecast.mover.core.inlet import Inlet
 from duecast.mover.daemon import run_mover
@@ -26,8 +29,9 @@ from duecast.mover.dialer import Dialer
 from duecast.mover.protocol import Ask, Have, Pace, Piece, Ping, Refusal, Watch
 from duecast.mover.store.copy import DiskCopy
 from duecast.mover.store.parts import Parts
+from duecast.mover.store.tree import Tree
 from duecast.net import tls
-from tests.mover.rig import CHUNK_BYTES, Rig, until
+from tests.mover.rig import CHUNK_BYTES, RATE_BPS, Rig, until
 from tests.mover.trees import describe, flip_bit
 
 pytestmark = pytest.mark.cluster
@@ -353,3 +357,29 @@ async def test_a_mover_that_is_asked_to_stop_keeps_the_chunk_that_it_is_writing(
     await rig.start("b")
     await rig.order("b", dataset, "a")
     await lands_intact(rig, "b", dataset)
+
+
+async def test_a_slow_read_for_work_ahead_holds_up_no_booking(rig: Rig, monkeypatch: pytest.MonkeyPatch) -> None:
+    slow = await rig.publish("a", write_noise(rig.data / "slow" / "file", 5 * CHUNK_BYTES).parent)
+    urgent, read = await rig.publish_noise("a", 5 * CHUNK_BYTES), Tree.read
+    reading, released = threading.Event(), threading.Event()
+
+    def read_slowly(tree: Tree, offset: int, size_bytes: int) -> bytes:
+        if tree.location.endswith("slow"):
+            reading.set()
+            released.wait(30)
+        return read(tree, offset, size_bytes)
+
+    async def order(*fetches: Fetch) -> None:
+        duties = Duty(slow), Duty(urgent, (("r1", math.inf),))
+        await rig.send(Orders("b", 1, 0, 0.0, (Pull("a", ((0.0, RATE_BPS),), 0, fetches),), {}, duties))
+
+    monkeypatch.setattr(Tree, "read", read_slowly)
+    await order(ahead := Fetch(slow.id, 0, slow.chunks, 0, False))
+    await until(reading.is_set)
+    await order(ahead, Fetch(urgent.id, 0, urgent.chunks, 0, True))
+    try:
+        await until(lambda: rig.landed("b", urgent), 10)
+    finally:
+        released.set()
+    await until(lambda: rig.held("b", slow) == slow.whole)

@@ -3,7 +3,7 @@
 import math
 from collections.abc import Collection
 
-from checks.outside.record import CHUNK_BYTES, LINKS, NEVER_S, RATE_BPS, SLOT_S, Ask, Json, seconds
+from checks.outside.record import CHUNK_BYTES, LINKS, NEVER_S, RATE_BPS, SLOT_S, Ask, Json, Receipt, seconds
 from checks.outside.rules.facts import Facts, Findings, sites
 
 _ROUND_S, _BOOKABLE_SHARE, _FILES_PER_S = SLOT_S / 4, 0.95 * 0.9, 2000
@@ -82,8 +82,15 @@ def _lacking_bytes(facts: Facts, view: Json, inside: set[str], time_s: float) ->
     lists = (facts.receipts.get((view["dataset"]["id"], site), []) for site in inside)
     sound = (own for own in lists if own and not facts.spoilt(own[0].dataset, own[0].site, own[0].at_s, time_s))
     receipts = (receipt for own in sound for receipt in own)
-    held = {each.chunk for each in receipts if each.at_s + _REPORT_S < time_s < each.freed_s - _ROUND_S}
+    kept = (each for each in receipts if not _removal_granted(facts, each, time_s))
+    held = {each.chunk for each in kept if each.at_s + _REPORT_S < time_s < each.freed_s - _ROUND_S}
     return (math.ceil(int(view["dataset"]["size_bytes"]) / CHUNK_BYTES) - len(held)) * CHUNK_BYTES
+
+
+def _removal_granted(facts: Facts, receipt: Receipt, time_s: float) -> bool:
+    """Such a chunk must cross again, even if its site has not heard yet."""
+    granted = (ask for ask in facts.removals(receipt.dataset, receipt.site) if 200 <= ask.status < 300)
+    return any(receipt.at_s < ask.sent_s and ask.answered_s < time_s for ask in granted)
 
 
 def _bookable_bytes(facts: Facts, link: set[str], proof: Json, time_s: float) -> float:

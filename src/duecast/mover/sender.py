@@ -194,7 +194,7 @@ class Sender:
         while read_bytes < size_bytes and ask.serial in self._asks:
             before_s = time.monotonic()
             with self._keeper.threads.jobs.transferring():
-                block = await on(pool, partial(next, blocks, b""))
+                block = await self._while_asked(ask, on(pool, partial(next, blocks, b"")))
             self._core.intake.lagged(time.monotonic() - before_s)
             rest = memoryview(block)[max(0, ask.offset - read_bytes) :]
             read_bytes += len(block)
@@ -207,6 +207,15 @@ class Sender:
                         del self._asks[ask.serial]
                     await self._send(Piece(ask.serial, time.monotonic(), last, piece))
         return True
+
+    async def _while_asked(self, ask: Ask, reading: asyncio.Future[bytes]) -> bytes:
+        """One read can take seconds, as when it must index many files. The link does not wait for a cancelled one."""
+        try:
+            while not reading.done() and ask.serial in self._asks:
+                await asyncio.wait([reading], timeout=self._core.timing.tick_s)
+            return reading.result() if reading.done() else b""
+        finally:
+            reading.cancel()
 
     def _bytes_per_s(self, now_s: float) -> float:
         rate_bps = min(self._told_bps, self._core.serve_bps(self._neighbour, now_s))
