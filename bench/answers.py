@@ -167,6 +167,7 @@ def main() -> None:
     parser.add_argument("--scenario", default="thousand")
     parser.add_argument("--phases", nargs="+", choices=PHASES, default=PHASES[:-1])
     parser.add_argument("--workers", type=int, default=16, help="of each controller")
+    parser.add_argument("--controllers", type=int, default=3)
     parser.add_argument("--fill", type=int, default=600, help="requests before the first phase")
     parser.add_argument("--burst", type=int, default=500, help="requests in each phase")
     parser.add_argument("--over-s", type=float, default=20)
@@ -176,6 +177,7 @@ def main() -> None:
     parser.add_argument("--folder", type=Path, help="keep the logs here")
     given = parser.parse_args()
     options = {"workers": given.workers} if "workers" in inspect.signature(Lab).parameters else {}  # older versions
+    options["controllers"] = given.controllers
     with tempfile.TemporaryDirectory() as folder:
         scenario = stretched(crowd.make_scenario(given.scenario, Path(folder)), given.later, given.larger)
         with crowd.crowded_lab(scenario, given.speedup, given.folder or Path(folder) / "lab", **options) as lab:
