@@ -260,7 +260,7 @@ class Planner:
         """Take this to be all that the site has of the dataset."""
         holdings, landed = self.holdings[dataset], landed and bool(chunks)
         if changed := holdings.get(site, 0) != chunks or landed != (dataset in self.landed[site]):
-            self.disks.note_change(dataset)
+            self.disks.note_holding(site, dataset)
         if self.touched is not None and (changed or self.disks.allocated.get((dataset, site)) != allocated):
             self.touched.holdings.add((site, dataset))
         if chunks:

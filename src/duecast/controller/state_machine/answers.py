@@ -33,7 +33,7 @@ from duecast.planner.admission.rebook import rebook
 from duecast.planner.budget import Budget
 from duecast.planner.state import Planner, Proposal
 from duecast.planner.timetable.plans import NO_PLAN, Plan, Promise
-from duecast.planner.timetable.table import Limit
+from duecast.planner.timetable.table import Limit, overbooked
 
 MAX_OFFERS = 256
 """For each tenant. They are remembered with their plans, since a search need not find the same plan twice."""
@@ -136,7 +136,7 @@ class Answers:
             with planner.draft() as draft:
                 planner.set_plan(promise, plan)
                 draft.kept = (
-                    (as_found or rebook(planner, promise, plan))
+                    (bool(moves) or not _collides(planner, promise) if as_found else rebook(planner, promise, plan))
                     and planner.propose(draft, moves, Limit.BOOKABLE)
                     and not objection(planner, promise)
                 )
@@ -192,6 +192,12 @@ class Answers:
             needed_bytes=cut.needed_bytes,
             claims=tuple(claims),
         )
+
+
+def _collides(planner: Planner, promise: Promise) -> bool:
+    """A quick look that spares the checker most lost races. What it shares with another request may stay overbooked."""
+    window = planner.window(promise.end_round)
+    return not planner.siblings(promise) and bool(overbooked(window, promise.plan.bookings).any())
 
 
 def _find_plan(ask: Ask, offered: Plan | None, claimed_round: int, planner: Planner, stop: ShouldStop) -> Yes | _No:

@@ -13,8 +13,10 @@ from duecast.model.dataset import Dataset
 from duecast.model.orders import Duty, Fetch, Orders, Pull
 from duecast.planner.backfill.fetches import Backfill
 from duecast.planner.state import Planner
-from duecast.planner.timetable.plans import Promise
+from duecast.planner.timetable.plans import LINK, Promise
 
+ORDER_COST = 40
+"""Making and sending a site's orders costs as much as this many duties do, before it lists any."""
 DUTIES_PER_S, MIN_SITES = 8000, 40
 """Orders that are in no hurry are spaced so that, to all sites together, they list no more duties than this.
 A smaller backbone is counted as one of MIN_SITES, since each mover has to read its own too."""
@@ -64,7 +66,7 @@ class OrderBook:
 
     def _renew_at_leisure(self, site: int) -> None:
         """For news of what is far ahead, or over. Orders list every duty, so a busy site's are costly to repeat."""
-        gap_s = len(self._duties[site]) * max(MIN_SITES, len(self._duties)) / DUTIES_PER_S
+        gap_s = (ORDER_COST + len(self._duties[site])) * max(MIN_SITES, len(self._duties)) / DUTIES_PER_S
         self._renew_after(site, min(self._planner.settings.slot_s, gap_s))
 
     def renew_all_of(self, dataset: str) -> None:
@@ -112,7 +114,7 @@ class OrderBook:
     def hasten(self, promise: Promise) -> bool:
         """Whether it is booked soon. Then its orders go out with the commit of its yes, which may be our last."""
         if soon := promise.plan.first_round < self.reach_round:
-            for link in promise.plan.routes:
+            for link in set(promise.plan.until(self.reach_round)[:, LINK].tolist()):
                 self.renew(self._backbone.heads[link], at_once=True)
                 self._renew_sender(link, promise.dataset.id, at_once=True)
         return soon

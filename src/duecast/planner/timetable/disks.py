@@ -50,6 +50,8 @@ class Disks:
         self._claims: dict[str, dict[int, Space]] = {}
         self._room = np.array(self.free, np.int64)
         self._stale: set[str] = set()
+        self._stale_at: defaultdict[str, set[int]] = defaultdict(set)
+        """For datasets whose plans are as they were: the sites whose holdings have changed."""
 
     def set_free(self, site: int, free: Space, block_bytes: int) -> None:
         if free != self.free[site]:
@@ -62,7 +64,7 @@ class Disks:
 
     def set_allocated(self, site: int, dataset: str, allocated: Space | None) -> None:
         if self.allocated.pop((dataset, site), None) != allocated:
-            self.note_change(dataset)
+            self.note_holding(site, dataset)
         if allocated:
             self.allocated[dataset, site] = allocated
 
@@ -71,6 +73,14 @@ class Disks:
             self._stale.add(dataset)
         else:
             self._stale.discard(dataset)
+            self._stale_at.pop(dataset, None)
+
+    def note_holding(self, site: int, dataset: str) -> None:
+        """What a site holds changes its own claim and no other."""
+        if self._limited and dataset in self._plans:
+            self._stale_at[dataset].add(site)
+        else:
+            self.note_change(dataset)
 
     @property
     def are_limited(self) -> bool:
@@ -127,10 +137,17 @@ class Disks:
 
     def settle(self) -> None:
         """Works out the claims of the datasets that have changed. Every query does so first."""
-        if not (self._limited and self._stale):
+        if not (self._limited and (self._stale or self._stale_at)):
             return
         sites: list[int] = []
         changes: list[Space] = []
+        for dataset in self._stale_at.keys() - self._stale:
+            claims = self._claims.setdefault(dataset, {})
+            for site, has in self._claims_of(self._plans[dataset], self._stale_at[dataset]).items():
+                had, claims[site] = claims.get(site, NOTHING), has
+                sites.append(site)
+                changes.append(Space(had.size_bytes - has.size_bytes, had.inodes - has.inodes))
+        self._stale_at.clear()
         for dataset in self._stale:
             old = self._claims.pop(dataset, {})
             new = self._claims_of(self._plans[dataset]) if dataset in self._plans else {}
@@ -146,12 +163,15 @@ class Disks:
         if sites:
             np.add.at(self._room, sites, changes)
 
-    def _claims_of(self, plans: DatasetPlans) -> dict[int, Space]:
+    def _claims_of(self, plans: DatasetPlans, only: set[int] | None = None) -> dict[int, Space]:
         dataset, destinations = plans.dataset, set(plans.destinations())
         coming = defaultdict(int, self.backfill.get(dataset.id, {}))
         for link, chunks in plans.routes():
             coming[self._heads[link]] |= chunks
-        claims = {site: self._chunks_claim(site, dataset, coming[site]) for site in coming.keys() - destinations}
+        relays = coming.keys() - destinations
+        if only is not None:
+            relays, destinations = relays & only, destinations & only
+        claims = {site: self._chunks_claim(site, dataset, coming[site]) for site in relays}
         peak = landing_footprint(dataset)
         return claims | {site: self._landing_claim(site, dataset, peak) for site in destinations}
 
