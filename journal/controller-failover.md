@@ -1,5 +1,7 @@
 # An answer within 10 s, across a failover
 
+The takeover has since been rebuilt: [live-standbys.md](live-standbys.md) has the present design and figures.
+
 **The problem.** A dead controller refuses connections, and a client moves on at once. A frozen or cut-off one says
 nothing, and looks just like a slow one. A time limit short enough for the first is wrong for the second.
 
@@ -66,7 +68,7 @@ With 1,000 real movers ([thousand.md](thousand.md)) a killed leader meant **42 s
 |---|---|
 | Spread the calls out | 1,000 handshakes are seconds of CPU however they are spread, and answers wait for the last site. Not built. |
 | Resume TLS sessions | asyncio's client cannot. Not built. |
-| **Stay connected to every controller** (`lobby.py`) | 5.7 s in the same run, and 3.5 s with the changes below. It costs each standby 1,000 idle connections. |
+| **Stay connected to every controller** (the *lobby*) | 5.7 s in the same run, and 3.5 s with the changes below. It costs each standby 1,000 idle connections. |
 
 - A new leader *invites* the movers that wait. So nobody has to guess whether the old one is frozen or slow, and a mover
   no longer hangs up after 2 s of silence. It takes a detour only if the kernel shows that its reports go

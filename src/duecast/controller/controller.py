@@ -1,4 +1,4 @@
-"""One controller: a standby that follows the leader, until it wins a term of its own."""
+"""One controller: a standby until it wins a term, then the leader, and after that a new standby."""
 
 import asyncio
 import logging
@@ -25,7 +25,7 @@ from duecast.model.errors import Invalid
 log = logging.getLogger(__name__)
 
 REST_S = 0.5
-"""Between terms. It lets another controller win, in case the trouble is with this one."""
+"""The pause after a term. It lets another controller win, in case the trouble is with this one."""
 MAX_FAILURES, FAILURES_S = 10, 120.0
 
 

@@ -23,9 +23,9 @@ PATIENCE_S = 1.0
 KNOCK_S = 5.0
 """A mover with no leader knocks at every controller more often than this."""
 CONVINCED_AFTER = 4
-"""Looks in a row. After an ordinary failover, movers find the new leader sooner."""
-LONELY_LOOKS, MAX_LONELY_LOOKS = 10, 10_000
-"""Looks in a row with no word from a standby or a user. Counted, not timed, so that a pause of our own is just one."""
+"""So many checks in a row must agree. After an ordinary failover, movers find the new leader sooner."""
+IDLE_CHECKS, MAX_IDLE_CHECKS = 10, 10_000
+"""The leader resigns after so many checks with no call from anyone. A pause of its own counts as only one."""
 
 
 class CutOff(Exception):
@@ -34,20 +34,21 @@ class CutOff(Exception):
 
 class Report(msgspec.Struct, frozen=True):
     clock_s: float | None = None
-    """Only from the leader."""
+    """The cluster's clock, which only the leader tells."""
     turned_away: frozenset[str] = frozenset()
+    """The sites that have knocked here lately, while this controller did not lead."""
 
 
 class Standing:
     def __init__(self, cluster: Cluster, name: str, peers: Peers, clock: ClusterClock) -> None:
         self._cluster, self._name, self._peers, self._clock = cluster, name, peers, clock
         self._knocked_s: dict[str, float] = {}
-        self._unvisited_looks, self._lonely_looks = 0, LONELY_LOOKS
+        self._idle_checks, self._max_idle_checks = 0, IDLE_CHECKS
 
     def visited(self, *, by_controller: bool) -> None:
-        self._unvisited_looks = 0
+        self._idle_checks = 0
         if by_controller:
-            self._lonely_looks = LONELY_LOOKS
+            self._max_idle_checks = IDLE_CHECKS
 
     def turned_away(self, site: str) -> None:
         self._knocked_s[site] = time.monotonic()
@@ -83,11 +84,11 @@ class Standing:
         """While the leader, raises CutOff if nobody calls. The standbys may be dead, so it waits longer each time."""
         if len(self._cluster.controllers) == 1:
             return
-        self._unvisited_looks = 0
-        while self._unvisited_looks < self._lonely_looks:
+        self._idle_checks = 0
+        while self._idle_checks < self._max_idle_checks:
             await asyncio.sleep(ASK_EVERY_S)
-            self._unvisited_looks += 1
-        self._lonely_looks = min(4 * self._lonely_looks, MAX_LONELY_LOOKS)
+            self._idle_checks += 1
+        self._max_idle_checks = min(4 * self._max_idle_checks, MAX_IDLE_CHECKS)
         raise CutOff("no user and no other controller has reached this one for a while")
 
     async def _ask(self, name: str) -> Report:

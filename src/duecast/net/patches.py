@@ -13,7 +13,7 @@ from duecast.model.errors import Invalid
 
 WANTED = "patches"
 """In the query of a mover's call. One of an older version does not say it, and gets whole messages."""
-MOST_UNREAD_BYTES = 1 << 20
+MAX_UNREAD_BYTES = 1 << 20
 """Messages go whole while more than this is unconfirmed. Patches are too small to fill a socket, so a slow reader would
 fall ever further behind, where whole ones hold the sender up until it has newer ones to send instead."""
 
@@ -33,7 +33,7 @@ class Patches:
             self._unread.popleft()
 
     def make(self, message: bytes, stamp: Stamp) -> bytes:
-        if len(message) + sum(size_bytes for _, size_bytes in self._unread) > MOST_UNREAD_BYTES:
+        if len(message) + sum(size_bytes for _, size_bytes in self._unread) > MAX_UNREAD_BYTES:
             return message
         self._unread.append((stamp, len(message)))
         patch = zstandard.ZstdCompressor(dict_data=self._dictionary(), write_checksum=True).compress(message)

@@ -41,7 +41,7 @@ class Commits:
         self._slowest_s = self._slowest_at_s = 0.0
         self._held_at_s = -math.inf
         self.first_event = self.newest_event = 0
-        """The numbers of those released in this term."""
+        """The numbers of the first and the newest event that were released in this term."""
         self._fresh: deque[Event] = deque(maxlen=FRESH_EVENTS)
 
     @property
@@ -54,7 +54,7 @@ class Commits:
         return self._slowest_s if time.monotonic() - self._slowest_at_s < RECENT_S else 0.0
 
     def touch(self, *, replanned: bool = False) -> None:
-        """The core may have something to drain."""
+        """Notes that the state machine may have something to drain."""
         self._replanned |= replanned
         self._touched.set()
 
