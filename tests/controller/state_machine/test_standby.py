@@ -2,6 +2,7 @@
 
 from collections import Counter
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
@@ -154,3 +155,11 @@ def test_newcomers_wait_for_the_first_replan_only_if_promises_may_be_damaged(tro
     follower.hear_sites(standby=False)
     assert follower.core.replan_task(stage.now_s)
     assert follower.core.takes_newcomers(stage.now_s) == (trouble is None)
+
+
+def test_an_event_that_a_leader_of_an_earlier_version_rewrites_is_not_listed_twice() -> None:
+    stage = Stage("a-b")
+    stage.promise("a", "b", 10, 400)
+    core, rewritten = Follower(stage).core, replace(stage.events[-1], kind="refused")
+    core.apply({f"event/{rewritten.number:012}": msgspec.msgpack.encode(rewritten)})
+    assert core.events(0, 100) == [*stage.events[:-1], rewritten]

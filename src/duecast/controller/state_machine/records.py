@@ -241,7 +241,10 @@ class Outbox:
         for number in map(int, deleted_in(changes, "event")):
             self._discard(number)
         for event in sorted((event for _, event in saved_in(changes, "event", Event)), key=_NUMBER):
-            self._keep(event)
+            if (index := bisect_left(self._recent, event.number, key=_NUMBER)) < len(self._recent):
+                self._recent[index] = event  # a leader of an earlier version may turn `accepted` into `refused`
+            else:
+                self._keep(event)
         # A recovered ledger may have lost events, and with them requests, whose numbers must not be used again.
         self._lowest_number = int(changes.get(RECOVERY_KEY) or self._lowest_number)
 
