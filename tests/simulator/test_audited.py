@@ -3,10 +3,11 @@
 import io
 import json
 import random
+from itertools import combinations
 
 import pytest
 
-from duecast.audit import audit_history
+from duecast.audit import Report, audit_history
 from duecast.model.resources import Speeds
 from duecast.model.scenario import Fault, Scenario, ScenarioDisk, ScenarioLink, ScenarioRequest
 from duecast.model.topology import Site
@@ -17,13 +18,17 @@ from duecast.simulator.simulation import Simulation
 from duecast.simulator.summary import simulate
 
 
+def audited(scenario: Scenario) -> Report:
+    file, settings = io.BytesIO(), scenario.settings()
+    Simulation(scenario, settings, History(file, settings)).run()
+    return audit_history(scenario, map(json.loads, file.getvalue().splitlines()))
+
+
 def test_a_replan_in_mid_round_moves_nothing_before_its_yes() -> None:
     request = ScenarioRequest("r1", 10, "a", ("b",), 2, 3600)
     fault = Fault(20, "link_capacity", "a", "b", 60)
     scenario = Scenario("", 300, (Site("a"), Site("b")), (ScenarioLink("a", "b", 100),), (request,), (fault,))
-    file, settings = io.BytesIO(), scenario.settings()
-    Simulation(scenario, settings, History(file, settings)).run()
-    report = audit_history(scenario, map(json.loads, file.getvalue().splitlines()))
+    report = audited(scenario)
     assert not report.broken
     assert report.score.on_time_tb == 2
 
@@ -74,3 +79,25 @@ def test_the_limits_are_physical(part: type, ignored: str, monkeypatch: pytest.M
     monkeypatch.setattr(part, ignored, lambda *_, **__: 0)
     _, history = simulate(crowded(0))
     assert any(answer.missed for answer in history.answers)
+
+
+def mesh_with_a_dead_destination(seed: int) -> Scenario:
+    dice = random.Random(seed)
+    names = [f"s{number}" for number in range(dice.randint(4, 7))]
+    pairs = {(dice.choice(names[:index]), names[index]) for index in range(1, len(names))}
+    pairs |= {dice.choice(list(combinations(names, 2))) for _ in range(dice.randint(3, 9))}
+    requests = []
+    for number in range(dice.randint(1, 8)):
+        source, *others = dice.sample(names[1:], dice.randint(2, len(names) - 1))
+        terms = dice.randint(5, 30), dice.randint(1500, 5000)
+        requests.append(ScenarioRequest(f"q{number}", number, source, (*others, "s0"), *terms))
+    faults = Fault(dice.randint(20, 1000), "site_down", site="s0"), Fault(6000, "site_up", site="s0")
+    links = tuple(ScenarioLink(a, b, 100) for a, b in sorted(pairs))
+    return Scenario("", 300, tuple(map(Site, names)), links, tuple(requests), faults)
+
+
+@pytest.mark.parametrize("seed", [68, 76, 95, 178])
+def test_a_repair_for_a_site_that_is_down_routes_no_other_destination_through_it(seed: int) -> None:
+    report = audited(mesh_with_a_dead_destination(seed))
+    assert report.score.missed_destinations
+    assert not report.broken

@@ -5,7 +5,7 @@
 1. other links or rounds, within what may be booked;
 2. the reserve as well;
 3. rerouting other promises, which keep their own promised finish;
-4. counting on a site that is down to come back.
+4. counting on a site that is down to come back, but not for a destination that has done without it so far.
 
 Only then are destinations given up, and only ones whose own bookings were hit. The rule: the promise that takes most of
 the missing capacity for each destination that depends on it goes first, so that as few as possible are lost. Those are
@@ -143,6 +143,7 @@ def repair_promise(
     if reroute and budget.exhausted:
         return wanted
     budget = budget.part(SEARCH_WORK)
+    unhurt = _need_no_down_site(planner, promise) & wanted if via_down_sites and planner.down else None
     with planner.draft() as draft:
         if busy := serve(planner, promise, wanted, later=limit == Limit.CAPACITY):
             return busy
@@ -154,7 +155,16 @@ def repair_promise(
         booked = book(planner, promise, chunks, router)
         if reroute and not booked:
             booked = book_rerouting(planner, promise, chunks, router.bottlenecks, limit, budget)
+        if booked and unhurt and not unhurt <= _need_no_down_site(planner, promise):
+            return wanted - unhurt
         return None if booked and planner.keep(draft, limit) else router.stranded
+
+
+def _need_no_down_site(planner: Planner, promise: Promise) -> frozenset[int]:
+    """The running destinations that its plan serves even if no site comes back."""
+    plan, void = promise.plan, strained(planner, promise, Limit.CAPACITY)
+    served = (plan.served & promise.destinations).difference(planner.down)
+    return served - planner.reconcile(promise, plan.bookings[~void], served).short
 
 
 def still_promised(planner: Planner, promises: Iterable[Promise]) -> Iterator[Promise]:
