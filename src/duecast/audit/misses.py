@@ -104,6 +104,8 @@ class _LateDestination:
         # A lowered link is assumed to stay low, so while a fault lasts a controller may give up later bookings too.
         given_up_for_it = self._warnings and self._given_up_s <= until_s(fault) + _DOUBT_SLOTS * self._slot_s
         before_s = until_s(fault) + _RECOVERY_SLOTS * self._slot_s
+        if fault.kind in EVIDENT:  # bookings that are put there once it is known were not taken by it
+            fault = replace(fault, end_s=min(until_s(fault), fault.start_s + self._slot_s))
         return self._stood_in_the_way(fault, self._copy.answer.promised_s if given_up_for_it else before_s)
 
     def _outlasted_the_orders(self, fault: Injection) -> bool:

@@ -48,7 +48,8 @@ class History:
         self._by_id: dict[str, Answer] = {}
         """By the controller's request id, and by the dataset's."""
         self._plans: dict[str, list[tuple[float, Plan]]] = {}
-        """For each request that may yet be late, its plans around the times of faults."""
+        """For each request that may yet be late, its plans around the times of faults, and once it is in danger."""
+        self._endangered: set[str] = set()
         shown = "slot_s", "rounds", "payload_share", "reserve", "ahead_slots"
         self._write(0, "settings", {name: getattr(settings, name) for name in shown})
 
@@ -87,22 +88,24 @@ class History:
         return self._by_id[id_].request.id
 
     def told(self, event: Event) -> None:
+        if event.kind in ("at_risk", "will_miss") and event.request:
+            self._endangered.add(event.request)
         if event.kind in ("will_miss", "on_track") and event.request and event.site:
             self._by_id[event.request].warned.add(event.site)
             fields = {"request": self._name(event.request), "site": event.site, "cause": event.detail}
             self._write(event.at_s, event.kind, fields | {"estimate_s": event.estimate_s, "why": event.cause})
 
-    def note_plans(self, planner: Planner, now_s: float) -> None:
+    def note_plans(self, planner: Planner, now_s: float, *, near_fault: bool) -> None:
         """Plans are large, and matter only for a miss, so `write_plans` writes only those of late requests."""
         if not self._file:
             return
-        for id_ in [id_ for id_ in self._plans if not self._by_id[id_].missed]:
+        for id_ in [id_ for id_ in self._plans if not self._by_id[id_].missed] if near_fault else ():
             del self._plans[id_]
-        for promise in planner.promises.values():
-            if promise.id in self._by_id:
-                noted = self._plans.setdefault(promise.id, [])
-                if not noted or noted[-1][1] is not promise.plan:
-                    noted.append((now_s, promise.plan))
+        self._endangered = {id_ for id_ in self._endangered if id_ in planner.promises}
+        for id_ in [id_ for id_ in planner.promises if id_ in self._by_id] if near_fault else sorted(self._endangered):
+            noted, plan = self._plans.setdefault(id_, []), planner.promises[id_].plan
+            if not noted or noted[-1][1] is not plan:
+                noted.append((now_s, plan))
 
     def write_plans(self, planner: Planner, now_s: float) -> None:
         ends, round_s = planner.backbone.ends, planner.settings.round_s

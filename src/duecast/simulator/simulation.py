@@ -177,8 +177,8 @@ class Simulation:
         return events + self._commit() if unacknowledged else events
 
     def _tell(self, events: list[Event]) -> None:
-        if self._now_s <= self._last_fault_s + self._settings.slot_s:  # a plan may not know of the fault yet
-            self._history.note_plans(self.core.planner, self._now_s)
+        near_fault = self._now_s <= self._last_fault_s + self._settings.slot_s  # a plan may not know of it yet
+        self._history.note_plans(self.core.planner, self._now_s, near_fault=near_fault)
         for event in events:
             self._history.told(event)
             if self._tidy_users and event.request and event.kind in ("complete", "complete_late"):
@@ -225,7 +225,7 @@ class Simulation:
                 self._at(self._leader_from_s, self._take_over)
             return
         self._last_fault_s = self._now_s
-        self._history.note_plans(self.core.planner, self._now_s)
+        self._history.note_plans(self.core.planner, self._now_s, near_fault=True)
         self._network.strike(fault, self._now_s)
         if fault.kind == "link_capacity":
             self._declare(CapacityChange(fault.a, fault.b, round(fault.gbps * GBPS), failure=True))
