@@ -11,7 +11,8 @@ from duecast.controller.planning.scheduler import Scheduler
 from duecast.controller.state_machine import Core
 from duecast.controller.state_machine.tasks import Task
 from duecast.controller.telemetry.metrics import Metrics
-from tests.controller.state_machine.stage import Stage
+from duecast.model.api import CapacityChange
+from tests.controller.state_machine.stage import CALLER, Stage
 
 
 @pytest.mark.parametrize("round_s", [0.0001, 0.02, 0.2])
@@ -40,6 +41,7 @@ async def test_a_starved_leader_still_answers_and_replans(round_s: float, monkey
             world.now_s += round_s
             await real_sleep(0)
 
+    stage.core.declare(CapacityChange("a", "b", 0, failure=True), CALLER, stage.now_s)  # so the replan is urgent
     monkeypatch.setattr(scheduler_module, "time", SimpleNamespace(monotonic=lambda: world.now_s))
     monkeypatch.setattr(asyncio, "sleep", sleep)
     monkeypatch.setattr(stage.core, "replan_task", lambda _: replan() if world.steps else None)

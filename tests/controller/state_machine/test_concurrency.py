@@ -146,3 +146,17 @@ def test_a_drain_of_many_promises_lets_other_calls_in_between_its_moves() -> Non
     assert 0 < crossing - sum("a-b" in stage.links(view) for view in views) < 5
     assert run_inline(drain.task, stage.core.planner).applied
     assert not any("a-b" in stage.links(view) for view in views)
+
+
+def test_a_request_that_arrives_late_in_a_long_repair_waits_for_its_end() -> None:
+    stage = Stage("a-b a-c c-b a-d")
+    stage.promise("a", "b", 100, 400)
+    stage.core.declare(CapacityChange("a", "b", 0, failure=True), CALLER, stage.now_s)
+    assert not stage.core.takes_newcomers(stage.now_s)
+    stage.now_s += 5
+    stage.core.advance(stage.now_s)
+    submission = Submission(dataset=stage.publish("a", 10).id, destinations=("d",), within_s=120)
+    task = stage.core.submit_task(submission, "key", CALLER, stage.now_s)
+    assert next(task) is WAIT
+    stage.wait(0)
+    assert run_inline(task, stage.core.planner).promised

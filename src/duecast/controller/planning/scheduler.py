@@ -72,6 +72,8 @@ class Scheduler:
         self._queue: FairQueue[_Call] = FairQueue()
         self._open: dict[Hashable, _Call] = {}
         self._replan: _Call | None = None
+        self._postponed: _Call | None = None
+        self._postponed_until_s = 0.0
         self._wake = asyncio.Event()
         self._closed = self._has_replanned = False
 
@@ -147,13 +149,17 @@ class Scheduler:
             self._commits.stop()
 
     def _begin_replan(self, core: Core) -> None:
+        """The first of a term lets the callers who have waited for a leader go first, unless something is damaged."""
+        if self._postponed and (not core.settled or time.monotonic() >= self._postponed_until_s):
+            self._enqueue(self._postponed)
+            self._postponed = None
         if self._replan is None and (task := core.replan_task(self._clock.now_s())):
             self._replan = _Call(REPLAN, lambda _core, _now_s: task, math.inf, waiters=1)
             if self._has_replanned or not core.settled:
                 self._enqueue(self._replan)
             else:
-                catch_up_s = core.planner.settings.catch_up_s
-                self._replan.timer = asyncio.get_running_loop().call_later(catch_up_s, self._enqueue, self._replan)
+                self._postponed = self._replan
+                self._postponed_until_s = time.monotonic() + core.planner.settings.catch_up_s
             self._has_replanned = True
 
     def _enqueue(self, call: _Call) -> None:
@@ -196,9 +202,9 @@ class Scheduler:
         if isinstance(message, Found | Exception):
             self._end_search(call)
         step = call.task.throw(message) if isinstance(message, Exception) else call.task.send(message)
+        while step is WAIT and time.monotonic() > call.deadline_s:
+            step = call.task.throw(Unavailable(STILL_WAITING))
         call.listening = isinstance(step, Search)
-        if step is WAIT and time.monotonic() > call.deadline_s:
-            raise Unavailable(STILL_WAITING)
         if step is WAIT:
             call.timer = asyncio.get_running_loop().call_later(POLL_S, self._enqueue, call)
         elif step is None or call.messages:

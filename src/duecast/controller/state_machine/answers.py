@@ -8,7 +8,7 @@ the second. A refusal needs no such care: it was true at a moment between the qu
 import math
 from collections import OrderedDict, defaultdict
 from collections.abc import Iterator, Mapping
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from dataclasses import replace
 from functools import partial
 from typing import NamedTuple
@@ -16,7 +16,7 @@ from typing import NamedTuple
 import msgspec
 
 from duecast.controller.state_machine.capacity import Capacity
-from duecast.controller.state_machine.replanning import Replanner
+from duecast.controller.state_machine.replanning import LONG_REPAIR_S, Replanner
 from duecast.controller.state_machine.requests import Requests
 from duecast.controller.state_machine.shortages import lacks_space, lacks_time
 from duecast.controller.state_machine.sites import Sites
@@ -24,6 +24,7 @@ from duecast.controller.state_machine.tasks import WAIT, OutOfTime, Search, Shou
 from duecast.controller.state_machine.terms import end_round_for, promised_s_for
 from duecast.model.api import Claim, Offer, Proof, Refusal
 from duecast.model.dataset import Dataset
+from duecast.model.errors import Unavailable
 from duecast.model.settings import Policy
 from duecast.model.units import as_datetime, format_size, format_time
 from duecast.planner.admission.cuts import Cut, CutProof, must_cross_bytes
@@ -87,12 +88,15 @@ class Answers:
 
     def answer(self, ask: Ask, tenant: str) -> Task[Yes | Refusal]:
         """With a yes the planner has the promise, under the next request's id, unless it is for a quote."""
-        planner = self._planner
+        planner, asked_s = self._planner, self._planner.now_s
         for _ in range(MAX_SEARCHES):
             claimed_round = yield from self._wait_for_repairs()
             if refusal := over_quota(ask, tenant, planner.settings.policy, self._requests.owed_bytes):
                 return refusal
-            offered = self._offers[tenant].get(_offer_key(_Inquiry(planner, ask).promise))
+            promise = _Inquiry(planner, ask).promise
+            if claimed_round >= promise.end_round and (yield from self._outlast_repair(asked_s + LONG_REPAIR_S)):
+                continue
+            offered = self._offers[tenant].get(_offer_key(promise))
             try:
                 answer, moves = yield from search(Search(partial(_find_plan, ask, offered, claimed_round)))
             except OutOfTime:
@@ -120,6 +124,13 @@ class Answers:
         while not self._replanner.takes_newcomers(self._planner.now_s) or self._planner.now_s < self._paused_until_s:
             yield WAIT
         return self._replanner.claimed_round(self._planner.now_s) if self._replanner.repairing else 0
+
+    def _outlast_repair(self, until_s: float) -> Task[bool]:
+        """For a request that a long repair leaves no rounds for. Returns whether the repair has ended by then."""
+        with suppress(Unavailable):  # the call cannot wait
+            while self._replanner.repairing and self._planner.now_s < until_s:
+                yield WAIT
+        return not self._replanner.repairing
 
     def _commit(self, ask: Ask, tenant: str, yes: Yes, moves: Proposal) -> bool:
         """Makes the promise, if all that its search took for granted is still so."""

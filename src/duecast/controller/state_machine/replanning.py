@@ -127,11 +127,11 @@ class Replanner:
             if (yield from self._commit_steps(repairs)):
                 break
             self.note_fault()  # so that newcomers stay out of the next one's way
-        strained = yield from losses.after_repair()
-        self._requests.warnings.review(damaged, strained, planner.now_s)
-        self._faults_repaired = faults
+        self._faults_repaired = faults  # newcomers need not wait for the warnings too
         if not self.repairing:
             self._repairing_since_s, self._depleted = math.inf, set()
+        strained = yield from losses.after_repair()
+        self._requests.warnings.review(damaged, strained, planner.now_s)
 
     def _take_stale(self, damaged: set[str]) -> set[str]:
         """The datasets to reconcile now. A plan that changes is checked, saved and replicated whole."""

@@ -9,7 +9,7 @@ A task yields one of three things:
 | It yields  | It is resumed                                                                                       |
 |------------|-----------------------------------------------------------------------------------------------------|
 | `None`     | at its next turn. Long work is cut into steps this way.                                             |
-| `WAIT`     | a little later, to see whether what it waits for has happened.                                      |
+| `WAIT`     | a little later, to see whether its wait is over. If it cannot wait, `Unavailable` is raised in it.  |
 | a `Search` | with the search's next message: a `Proposal` for each step, and last a `Found`. To get the next one |
 |            | it yields the same search again. If the call's time is up, `OutOfTime` is raised in it instead.     |
 
@@ -94,11 +94,11 @@ def steps_inline(task: Task[T], planner: Planner) -> Generator[None, None, T]:
     while True:
         try:
             step = task.send(reply)
+            while step is WAIT:
+                step = task.throw(Unavailable(STILL_WAITING))
         except StopIteration as end:
             value: T = end.value
             return value
-        if step is WAIT:
-            raise Unavailable(STILL_WAITING)
         if isinstance(step, Search) and (reply := next(messages, None)) is None:
             messages = iter([each for each in results(step, planner, bool) if each is not None])
             reply = next(messages)
