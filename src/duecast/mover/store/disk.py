@@ -19,7 +19,7 @@ import threading
 import uuid
 from collections import defaultdict, deque
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import AbstractContextManager, contextmanager, suppress
+from contextlib import AbstractContextManager, contextmanager, nullcontext, suppress
 from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING
@@ -189,7 +189,9 @@ class DiskStore:
     def create(self, manifest: Manifest) -> DiskCopy:
         copy = self._copy(manifest)
         dataset = copy.dataset.id
-        with self._lock:
+        # The draft's syncs come before the lock, or a crowd of new datasets would wait for each other's in turn.
+        is_new = dataset not in self._copies and not look_up(copy.folder)
+        with self._drafted(copy) if is_new else nullcontext() as draft, self._lock:
             if dataset in self._half_removed:
                 self._finish_removal(dataset)
             if dataset not in self._copies and look_up(copy.folder):  # it could not be read, or could not be synced
@@ -199,11 +201,18 @@ class DiskStore:
                 sync_path(copy.folder.parent)
                 self._load_copy(dataset, manifest)
             if dataset not in self._copies:
-                self._make_folder(copy)
+                self._make_folder(copy, draft)
                 self._enter(copy)
             return self._copies[dataset]
 
-    def _make_folder(self, copy: DiskCopy) -> None:
+    def _make_folder(self, copy: DiskCopy, draft: Path | None = None) -> None:
+        with nullcontext(draft) if draft else self._drafted(copy) as ready:
+            ready.rename(copy.folder)
+        sync_path(copy.folder.parent)
+
+    @contextmanager
+    def _drafted(self, copy: DiskCopy) -> Iterator[Path]:
+        """A dataset's folder, whole and synced, under a name that nobody looks for."""
         with self.scratch() as draft:
             draft.mkdir()
             for name, data in (
@@ -214,8 +223,7 @@ class DiskStore:
                     write_all(file, data, 0)
                     os.fsync(file)
             sync_path(draft)
-            draft.rename(copy.folder)
-        sync_path(copy.folder.parent)
+            yield draft
 
     def publish(self, path: str, name: str | None, chunk_bytes: int, symlinks: Symlinks = "keep") -> Copy:
         with self.scratch() as listing:
