@@ -28,6 +28,10 @@ answer to the retry already says `will_miss`.
 The decision needs no repair, so it is made as the inventories come in. The `accepted` event has moved to the second
 commit, so there is nothing in the ledger to rewrite and no event to hold back. Only a retry of that submission waits.
 
+A successor can fail in the same way. So a yes that stands although no site has had it takes two commits again, and a
+site that has given its proof is struck from the mark before it gets the successor's orders. The first version did
+neither, as [a review of the deleted tests](strict-judges.md#a-review-of-the-tests-that-a-rebuild-changed) found.
+
 **What it costs.** A request whose first round has passed is refused even if a repair could have saved it. The refusal
 says to ask again. At five-minute slots this takes an outage of at least 19 s.
 

@@ -153,3 +153,41 @@ def test_a_retry_is_not_told_yes_before_the_repair_has_shown_that_it_is_lost() -
         ask(stage, view.dataset)
     stage.wait(0)
     assert "will_miss" in [each.state for each in ask(stage, view.dataset).destinations]
+
+
+def test_nothing_is_shown_or_ordered_until_its_sites_have_reported_however_many_lead() -> None:
+    stage, view = unacknowledged_yes()
+    stage.now_s, stage.silent = stage.now_s + 117, {"c"}
+    for _ in range(2):
+        stage.fail_over()
+        stage.wait(1)
+        assert not news(stage, view)
+        assert not any(duty.promises for duty in stage.orders["b"].duties)
+    stage.silent = set()
+    stage.wait(0)
+    assert news(stage, view) == ["refused"]
+
+
+def test_a_successor_that_lets_it_stand_and_fails_likewise_has_not_told_it_either() -> None:
+    stage, view = unacknowledged_yes()
+    stage.core = Core(stage.topology, stage.settings, 50, stage.saved, stage.now_s)
+    for site in stage.names:
+        stage.report(site)
+    while stage.core.work(stage.now_s):
+        pass
+    assert stage.view(view).promised == view.promised
+    assert stage.save().unacknowledged
+    stage.now_s += 500
+    stage.fail_over()
+    assert news(stage, view) == ["refused"]
+
+
+def test_a_retry_has_a_final_answer_once_a_silent_site_is_called_down() -> None:
+    stage, view = unacknowledged_yes()
+    stage.now_s, stage.silent = stage.now_s + 20, {"c"}
+    stage.fail_over()
+    stage.wait(5)
+    assert ask(stage, view.dataset).promised == view.promised
+    stage.now_s, stage.silent = stage.now_s + 500, set()
+    stage.fail_over()
+    assert stage.view(view).promised == view.promised

@@ -214,7 +214,7 @@ class Requests:
             record = self.by_id[id_]
             self._planner.advance(now_s)
             if may_have_moved or promise.plan.first_round >= self._planner.first_round:
-                self._unacknowledged.accept(record, now_s, due_soon=False)
+                self._unacknowledged.accept(record, now_s, due_soon=not may_have_moved and self._orders.hasten(promise))
                 self.losses.orders_withheld(promise)
                 self.warnings.note(record)
             else:

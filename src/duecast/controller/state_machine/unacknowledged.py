@@ -9,6 +9,7 @@ A successor that finds the mark has one rule: **it may refuse the request only i
 those orders.** The proof is each site's first inventory to the new leader: the mover has not restarted, and obeys
 older orders. From then on that mover listens to no earlier leader, and this one withholds the request from its
 orders. Without the proof the yes stands, with a warning if it needs one. So a refused request has moved nothing.
+A yes that stands although no site has had it takes two commits again, since the successor can fail in the same way.
 
 Until it is decided, the request is shown to nobody. Only a retry of that very submission has to wait.
 """
@@ -29,7 +30,7 @@ class UnacknowledgedRecord(Struct, frozen=True):
     stamp: tuple[int, int]
     """The (term, version) of the only orders that can have named the request."""
     boots: dict[str, str]
-    """The sites that those orders were for, each with the boot of its mover."""
+    """The sites that may have had those orders, each with the boot of its mover."""
 
 
 class Verdict(NamedTuple):
@@ -78,9 +79,13 @@ class Unacknowledged:
     def verdicts(self) -> Iterator[Verdict]:
         """For each inherited yes of which the sites have said enough by now."""
         for request, mark in list(self.inherited.items()):
-            evidence = [self._may_have_had(mark.stamp, site, boot) for site, boot in mark.boots.items()]
-            if any(evidence) or None not in evidence:
-                yield Verdict(request, any(evidence))
+            evidence = {site: self._may_have_had(mark.stamp, site, boot) for site, boot in mark.boots.items()}
+            awaited = {site: mark.boots[site] for site, had in evidence.items() if had is None}
+            if any(evidence.values()) or not awaited:
+                yield Verdict(request, any(evidence.values()))
+            elif awaited != mark.boots:  # the others will obey our orders, and then can prove nothing to a successor
+                self.inherited[request] = UnacknowledgedRecord(mark.stamp, awaited)
+                self._outbox.save("unacknowledged", request, self.inherited[request])
 
     def _may_have_had(self, stamp: tuple[int, int], name: str, boot: str) -> bool | None:
         """None while the site's first inventory may still come. A restart can forget orders that were acted on."""
