@@ -156,3 +156,31 @@ Later runs, on a busier machine, had 18 to 24 false alarms, and a least notice o
 After 4 s of repair a newcomer got a no, whatever it asked. It may now book the rounds after the last damaged promise is due,
 which the repair cannot use; and any round, if the faults have damaged nothing. One that needs earlier rounds still gets
 the no. The first claim is not quite whole: a repair that would have moved an undamaged promise into those later rounds may find them taken.
+
+## A review of the tests that a rebuild changed
+
+An independent check read the changes to existing tests and judges since `387ceda`, and asked of each whether it is as
+strict, looser, or gone with its mechanism. Most were as strict or stricter. These were not:
+
+| What had become looser | How it showed | Now |
+|---|---|---|
+| Two tests of a second failover during an unacknowledged yes were deleted with the old mechanism. What they required still matters. | Ported, both **failed**. A yes that no site had heard of stood, as a miss, where it had been a no. | [The controller is fixed](unacknowledged.md), and both are back. |
+| Seeds 651 and 9829 were pinned for one bug each. Standbys changed every seed's story. | With either protection removed, its seed still passed. | Each is replaced by a test of the state machine, which that mutation fails. A pinned seed does not survive a rebuild. |
+| The seeded checker accepted "site down" as a cause if it was said while messages were being garbled. | By reading: it did not ask whether that site's reports were lost. | No report of that site may have been taken for a whole `silence_s`. |
+| The outside check let a changed source excuse a miss however long ago it had been put back. | By reading. | It must have lasted until a slot before the yes, as before. |
+
+"A refusal changes nothing" and "an offer holds" were rewritten for interleaved searches, and no planted bug showed that
+they could still fail. Now one does for each, in 10 and 6 of the first 25 seeds.
+
+One loss is real and was chosen. The deleted test of negotiation also required that none of 12 refusals on small
+backbones would fit with 5% to spare if every promise were planned afresh. Now 7 would (`bench.refusals.examine`, seeds 15
+to 26). The outside check also accepts one more kind of proof, which counts a replica as gone once its removal is granted.
+That was judged right by reading alone: the controller may not rely on such a replica.
+
+| Mutation | The test that fails, within seconds |
+|---|---|
+| Bookings are released a round early | `tests/controller/state_machine/test_release.py` |
+| The receiver checks no hash | `test_a_chunk_that_is_garbled_on_its_way_is_never_held` |
+| A chunk is not synced | `test_what_is_reported_as_held_survives_a_power_loss` |
+| The ledger's writes carry no fence | `tests/ledger/test_fence.py` |
+| The leader searches for a drain by itself | `test_a_dry_run_of_draining_a_site_is_made_by_a_worker_while_others_are_answered`, which is new |

@@ -48,6 +48,7 @@ def fault(kind: str, target: str, start_s: float = 150, end_s: float = 175, deta
         (fault("kill", "r", 80, 95), False),
         (fault("bit flip", "c", detail=DATASET), False),
         (fault("changed source", "a", detail="/data/set-2/file"), False),
+        (fault("changed source", "a", 20, 30, "/data/set-1/file"), False),
     ],
 )
 def test_only_a_fault_that_hit_its_own_plan_excuses_a_late_destination(struck: Fault, excuses: bool) -> None:

@@ -11,6 +11,8 @@ from duecast.lab.files import write_noise, write_tiny_files
 from duecast.lab.volumes import Volume
 from duecast.model.api import CapacityChange, RequestView, Submission
 from duecast.model.dataset import Dataset
+from duecast.model.resources import Speeds
+from duecast.model.topology import Link, Site, Topology
 from tests.cluster.fixtures import Labs, backbone, eventually, publish_noise
 from tests.cluster.witness import MB, ask, assert_kept, events, promise, promised_s, recorded
 
@@ -94,3 +96,13 @@ async def test_only_as_many_tiny_datasets_are_accepted_as_can_land(labs: Labs) -
     landed_s = {line["dataset"]: line["t"] for line in recorded(lab, "b", "complete")}
     late = [view for view in accepted if landed_s.get(view.dataset.id, last_s + 1) > promised_s(view)]
     assert not late, f"{len(late)} of {len(accepted)} are late"
+
+
+def test_a_promise_allows_for_the_time_that_packed_files_take_to_be_written_again(labs: Labs) -> None:
+    """The link needs 2 s for these 2 MB, and the site 200 s to unpack them."""
+    topology = Topology((Site("a"), Site("b", speeds=Speeds(unpack_bytes_per_s=10_000))), (Link("a", "b", 10**7),))
+    lab = labs.start(topology, **SMALL)
+    packed = lab.client.publish("a", write_tiny_files(lab.layout.root("a") / "packed", 100, 20_000))
+    assert submit(lab, packed, "b", 190).refusal
+    assert submit(lab, publish_noise(lab, "a", "whole", 2 * MB), "b", 190).promised
+    assert submit(lab, packed, "b", 400).promised

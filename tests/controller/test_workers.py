@@ -6,14 +6,18 @@ import signal
 import time
 from contextlib import suppress
 from functools import partial
+from types import SimpleNamespace
+from typing import Any
 
+import msgspec
 import pytest
 
 from duecast.controller import timing
+from duecast.controller.api.operations import OPERATIONS
 from duecast.controller.errors import Busy, Failed
 from duecast.controller.state_machine import Core
 from duecast.controller.state_machine.tasks import Search, ShouldStop, Task, search
-from duecast.model.api import RequestView, Submission
+from duecast.model.api import CapacityAnswer, CapacityChange, RequestView, Submission
 from duecast.planner.state import Planner
 from tests.controller.shell import Shell, shell_around
 from tests.controller.state_machine.stage import CALLER, Stage
@@ -102,3 +106,27 @@ async def test_a_bug_in_a_search_fails_that_call_alone() -> None:
         with pytest.raises(Failed, match="TypeError"):
             await shell.scheduler.ask("user", lambda _core, _now_s: search(Search(divmod)))
         assert (await submit(shell)).promised
+
+
+async def test_a_dry_run_of_draining_a_site_is_made_by_a_worker_while_others_are_answered() -> None:
+    stage = Stage("a-r r-b a-s s-t t-b")
+    views = [stage.promise("a", "b", 1, 2000) for _ in range(200)]
+    crossing, before = {view.id for view in views if "a-r" in stage.links(view)}, stage.timetable()
+    handlers: dict[str, Any] = {each.name: each.handle for each in OPERATIONS}
+
+    def call(given: object) -> SimpleNamespace:
+        return SimpleNamespace(token=CALLER, caller=CALLER, path={}, given=given, key=None, same_as=None)
+
+    async with asyncio.timeout(120), shell_around(stage, workers=1) as shell:
+        signal_all(pids := shell.pool.pids, signal.SIGSTOP)
+        try:
+            draining = asyncio.create_task(handlers["declare"](shell, call(CapacityChange("r", None, 0, dry_run=True))))
+            for _ in range(20):
+                assert await handlers["status"](shell, call(None))
+            assert not draining.done(), "the leader searched by itself"
+        finally:
+            signal_all(pids, signal.SIGCONT)
+        answer = msgspec.json.decode(await draining, type=CapacityAnswer)
+    assert len(crossing) > 100
+    assert (answer.applied, set(answer.moved), answer.hurt) == (False, crossing, ())
+    assert stage.timetable() == before

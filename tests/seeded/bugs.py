@@ -2,14 +2,18 @@
 
 import math
 from collections.abc import Callable
+from datetime import timedelta
 from itertools import count
 from typing import Any, NamedTuple
 
 from msgspec.structs import replace
 
 from duecast.controller.state_machine import Core, Output
+from duecast.controller.state_machine.answers import _Inquiry
 from duecast.controller.state_machine.sites import Sites
+from duecast.controller.state_machine.tasks import Task
 from duecast.controller.state_machine.unacknowledged import Unacknowledged
+from duecast.model.api import RequestView
 from duecast.model.causes import Cause, Loss, SiteDown
 from duecast.model.events import Event
 from duecast.model.orders import Inventory, Orders
@@ -19,6 +23,7 @@ from duecast.mover.core.stock import Stock
 from duecast.mover.core.suspects import Suspects
 from duecast.mover.core.troubles import Troubles
 from duecast.mover.core.unsynced import UnsyncedChunks
+from duecast.planner.timetable.plans import NO_PLAN
 from duecast.planner.timetable.table import Timetable
 from tests.seeded.controller import Ledger
 
@@ -108,6 +113,22 @@ def _land_only_once(real: Method, core: MoverCore, dataset: str, now_s: float) -
         core._land_again_s[dataset] = math.inf
 
 
+def _refuse_and_drop_a_plan(real: Method, core: Core, *arguments: Any) -> Task[RequestView]:
+    view: RequestView = yield from real(core, *arguments)
+    if view.refusal and (victim := next(iter(core.planner.promises.values()), None)):
+        with core.planner.draft() as draft:
+            core.planner.set_plan(victim, NO_PLAN)
+            core.planner.keep(draft)
+    return view
+
+
+def _offer_too_soon(real: Method, inquiry: _Inquiry) -> Any:
+    offer, plans = real(inquiry)
+    if offer and offer.deadline:
+        offer = replace(offer, deadline=offer.deadline - timedelta(seconds=2 * inquiry._planner.settings.round_s))
+    return offer, plans
+
+
 _KEYS = count()
 
 BUGS = {
@@ -135,6 +156,10 @@ BUGS = {
         lambda real, marks: (each._replace(may_have_moved=False) for each in real(marks)),
         ("a refused request has moved nothing",),
     ),
+    "a refusal costs another its plan": Bug(
+        Core, "submit_task", _refuse_and_drop_a_plan, ("a refusal changes nothing",)
+    ),
+    "an offer is too soon": Bug(_Inquiry, "offer", _offer_too_soon, ("an offer holds",)),
     "a retry is a new request": Bug(
         Core,
         "submit_task",

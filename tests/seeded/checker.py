@@ -63,8 +63,10 @@ class Checker:
         self.untold: dict[str, str] = {}
         """The troubles that have not become events, each with its site. A mover that is killed may lose its own."""
         self.garblings: list[Outage] = []
+        self._heard_s: defaultdict[str, list[float]] = defaultdict(list)
+        """For each site, when a leader took an inventory of it."""
         self._unheard: set[str] = set()
-        """The sites that fell silent while their reports were being lost. No controller can tell that from a crash."""
+        """The sites of which a whole silence of reports was lost. No controller can tell that from a crash."""
         self._troubles_told: set[str] = set()
         self._stored: defaultdict[str, dict[str, Stored]] = defaultdict(dict)
         self._landed: defaultdict[tuple[str, str], list[list[float]]] = defaultdict(list)
@@ -109,6 +111,9 @@ class Checker:
     def reported(self, inventory: Inventory, held: dict[str, Chunks]) -> None:
         self._held[inventory.boot, inventory.number] = held
 
+    def heard(self, site: str) -> None:
+        self._heard_s[site].append(self._world.now_s)
+
     def first_report(self, inventory: Inventory, core: Core) -> None:
         """However little it says, a new leader must now know all that the site holds."""
         held = self._held[inventory.boot, inventory.number]
@@ -150,7 +155,7 @@ class Checker:
             self.require(request not in self._ordered, "a refused request has moved nothing", request)
             self._world.counts["saved yes refused"] += "leader failed" in event.detail
         elif event.kind in ("site_down", "site_up"):
-            if event.kind == "site_down" and any(each.start_s < at_s < each.end_s for each in self.garblings):
+            if event.kind == "site_down" and self._reports_were_lost(site, at_s):
                 self._unheard.add(site)
             for outage in self.outages.at(site, at_s):
                 outage.known_s = at_s if event.kind == "site_down" and outage.start_s < at_s else math.inf
@@ -169,6 +174,11 @@ class Checker:
             self._completed[about] = at_s
         elif event.kind == "replica_removed":
             self._granted_s[site, event.detail].append(at_s)
+
+    def _reports_were_lost(self, site: str, at_s: float) -> bool:
+        since_s = at_s - self._world.settings.silence_s + 1e-3
+        silent = not any(since_s < heard_s < at_s - 1e-3 for heard_s in self._heard_s[site])
+        return silent and any(each.start_s < at_s < each.end_s for each in self.garblings)
 
     def _check_cause(self, event: Event) -> None:
         """Every failure that a warning names has happened there. A link seems to fail when an end of it does."""

@@ -123,6 +123,7 @@ class Controller(Process):
                 return
             if inventory.standby:
                 return
+            self._checker.heard(inventory.site)
             if first := inventory.site not in self._reported:
                 self._reported.add(inventory.site)
                 self._checker.first_report(inventory, self.core)

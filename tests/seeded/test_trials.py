@@ -36,16 +36,6 @@ def test_every_promise_holds_with_failing_syncs_short_files_and_full_disks() -> 
     assert all(counts[kind] for kind in ("sync failed", "write failed", "landing failed", "file shortened"))
 
 
-def test_the_end_of_planned_maintenance_is_not_measured_as_a_loss() -> None:
-    """In this seed, the orders made as it ends reach a mover by whose clock it still lasts."""
-    assert not run_trial(651).failure
-
-
-def test_a_replica_that_is_being_removed_is_not_taken_for_the_copy() -> None:
-    """In this seed, one goes just after a yes for the same site, and the real copy is late."""
-    assert not run_trial(9829).failure
-
-
 def test_a_seed_tells_the_same_story_in_another_process() -> None:
     script = "from tests.seeded.trial import run_trial; print(*(run_trial(seed).digest for seed in range(10)))"
     environment, root = os.environ | {"PYTHONHASHSEED": "1"}, Path(__file__).parents[2]

@@ -81,6 +81,8 @@ class Facts:
 
     def _took(self, fault: Fault, yes: Ask, site: str) -> bool:
         dataset, promised_s = yes.body["dataset"], seconds(yes.body["promised"])
+        if fault.kind == "changed source" and fault.end_s < yes.sent_s - SLOT_S:
+            return False  # it was put back
         if fault.kind in _DAMAGE:  # it stays until something reads it
             named = bool(re.search(rf"{dataset['id'][:12]}|/{dataset['name']}\b", fault.detail))
             senders = {booking.sender for booking in self._relied_on(yes, site, yes.sent_s, promised_s)}

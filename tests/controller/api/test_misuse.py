@@ -69,6 +69,7 @@ def test_publishing_another_tenants_content_again_changes_nothing_for_that_tenan
     lab.layout.replica("c", new).rename(copy)
     assert other.publish("c", copy, "model") == new
     assert (lab.client.dataset("model").source, other.dataset("model").source) == ("a", "c")
+    assert lab.client.wait(lab.client.submit(ask("model")), timeout_s=60).dataset == new
 
 
 def test_a_name_that_is_also_the_start_of_an_id_is_not_guessed_at(lab: Lab) -> None:

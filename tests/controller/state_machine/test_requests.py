@@ -215,6 +215,16 @@ def test_a_removed_original_does_not_count_as_reported_until_it_is_back() -> Non
     assert stage.core.has_reported("a", dataset.id)
 
 
+def test_a_replica_that_is_being_removed_completes_no_later_request() -> None:
+    stage = Stage("a-b")
+    dataset = stage.promise("a", "b", 10, 120).dataset
+    stage.verify("b", dataset, dataset.whole, landed=True)
+    stage.core.remove_replica(dataset.id, "b", CALLER, stage.now_s)
+    view = stage.submit(dataset, "b", 120)
+    stage.wait(1)
+    assert (stage.states(view), stage.links(view)) == ({"b": "on_track"}, {"a-b"})
+
+
 @pytest.mark.parametrize("intact", [True, False])
 def test_an_old_replica_completes_nothing_until_its_mover_has_looked_at_it(intact: bool) -> None:
     stage = Stage("a-b")

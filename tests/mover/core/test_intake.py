@@ -6,7 +6,7 @@ from msgspec.structs import replace
 from duecast.model.chunks import span
 from duecast.model.dataset import Dataset
 from duecast.model.errors import Invalid
-from duecast.model.orders import Duty, Fetch
+from duecast.model.orders import Duty, Fetch, Pull
 from duecast.mover.core.instructions import HangUp
 from duecast.mover.core.intake import MAX_SMALL_AHEAD
 from duecast.mover.core.stock import Stored
@@ -158,6 +158,13 @@ def test_nothing_is_asked_for_that_the_store_has_no_room_for() -> None:
     story.order(pull("x", fetch()))
     story.offer("x")
     assert chunks_of(story.asks("x")) == [0]
+
+
+def test_planned_maintenance_that_begins_after_the_orders_is_not_probed() -> None:
+    story = Story()
+    story.order(Pull("x", ((0.0, RATE_BPS), (1.0, 6_000_000)), RATE_BPS, ()))
+    story.wait(19)
+    assert not story.sent("x", Probe)
 
 
 @pytest.mark.parametrize(("arrives_bps", "reported_bps"), [(9_500_000, RATE_BPS), (8e6, 8e6), (1e6, 6e6)])
