@@ -314,3 +314,15 @@ def test_no_mix_of_requests_faults_and_takeovers_overbooks_a_site(seed: int) -> 
             assert stage.timetable() == timetable
             assert np.array_equal(stage.core.planner.disks.room(), room)
     assert stage.told("accepted")
+
+
+@pytest.mark.parametrize("within_s", range(20, 110, 10))
+def test_an_offer_leaves_the_next_round_of_a_sites_time_alone_too(within_s: int) -> None:
+    stage = slow("a-b", hash_bytes_per_s=1000)
+    dataset = stage.publish("a", 100)
+    stage.verify("b", dataset, dataset.whole, landed=True)
+    refusal = stage.submit(dataset, "b", within_s).refusal
+    assert refusal
+    assert refusal.offer
+    stage.now_s += 10
+    assert stage.submit(dataset, "b", deadline=refusal.offer.deadline).state == "active"

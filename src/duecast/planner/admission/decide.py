@@ -17,7 +17,7 @@ from duecast.planner.admission.reroute import book_rerouting
 from duecast.planner.booking import book, serve
 from duecast.planner.budget import Budget
 from duecast.planner.state import Planner
-from duecast.planner.timetable.plans import NO_PLAN, Plan, Promise
+from duecast.planner.timetable.plans import FIRST_STEP, NO_PLAN, SITE, STEPS_PER_ROUND, Plan, Promise
 from duecast.planner.timetable.table import Limit
 
 ADMISSION_WORK = 700_000
@@ -117,7 +117,17 @@ class _Trial:
         with planner.draft():
             if busy := serve(planner, promise, promise.destinations):
                 return None, busy
-            return replace(promise) if book(planner, promise, promise.dataset.whole, router) else None, router.stranded
+            if not book(planner, promise, promise.dataset.whole, router):
+                return None, router.stranded
+            if self._delay and (busy := self._working_too_soon(promise)):
+                return None, busy & promise.destinations
+            return replace(promise), frozenset()
+
+    def _working_too_soon(self, promise: Promise) -> frozenset[int]:
+        """The sites at which the plan books time of its own within the rounds that it is to leave alone."""
+        planner, work = self._planner, promise.plan.work
+        own = planner.plans[promise.dataset.id].only_in([work])
+        return frozenset(own[own[:, FIRST_STEP] < planner.first_step + self._delay * STEPS_PER_ROUND, SITE].tolist())
 
     def earliest(self, promise: Promise, last_round: int, precision: float) -> Promise | None:
         """Doubles the step from the cuts' lower bound until a plan is found, then bisects while the budget lasts."""
