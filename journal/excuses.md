@@ -51,3 +51,57 @@ The first version raised false objections. Each was traced to its end before the
 
 A fault that took a booking excuses the miss even if a better repair would have saved it. The
 [seeded trials](seeded-trials.md) keep their older rule: any fault on some path, on backbones of a few sites.
+
+## The fault replays, under the stricter judges
+
+Every run is listed, each on a machine of 8 cores with seed 1 unless it says otherwise.
+
+```sh
+python bench/scenarios.py out stormy && duecast simulate out/stormy.json --history h.jsonl
+duecast audit --scenario out/stormy.json --history h.jsonl
+python -m bench.tight tight.json && duecast lab replay tight.json --faults 200
+python -m checks.outside --seed 1
+```
+
+| Run | At | Late destinations | False alarms | Verdict |
+|---|---|---|---|---|
+| `stormy`, simulated | a174440 | 131 of 61,736 | 2 | clean |
+| | e3ec9db | 131 of 61,736 | 2 | clean, once the judge saw every version of a plan |
+| | 3441d82 | 181 of 61,306 | 10 | **broken:** 4 causes, see 1 below |
+| | 4927c82 | 144 of 61,503 | 16 | clean |
+| `tight`, 200 random faults | a174440, seeds 1 and 2 | 45 of 357; 74 of 362 | 23; 24 | clean |
+| | e3ec9db, seed 1 | 54 of 364 | 22 | clean, once the judge dated declarations right |
+| | e3ec9db, seed 2 | 68 of 345 | 24 | **objected** to 3 causes that it could not trace, and to a loss that named another request's fault, which causes no longer do. Not judged again after the last change to the judge. |
+| | 3441d82 | | | **ended early:** see 2 |
+| | 4927c82 | 58 of 366 | 23 | clean; the longest wait was 2.9 s |
+
+| Independent check | At | Verdict |
+|---|---|---|
+| `storm`, seeds 1 and 2 | e3ec9db | clean |
+| `leaf`, beside those two on one machine | e3ec9db | **broken:** 7 answers took up to 14 s (see 3), and one late copy was still under way at the end, behind the leaf's backlog |
+| `failover`, `blackout`, `unheard`, `storm`, `crews`, `drills` | c3997a8 | clean |
+| `leaf` | c3997a8 | **broken:** one answer took over 10 s (see 3) |
+| `leases` | c3997a8 | **broken:** 20 destinations late with no excuse. Its host withheld much of its CPU, and the load reached 27. |
+| `leases` | fd61276 | **broken:** 35 late, and both movers of a site exited (see 4) |
+| `leaf` | 3441d82, with 3 fixed | **objected** to one proof, and was wrong (see 5) |
+| `leases`, `crews` | 49a10b4 | clean |
+| `failover`, `blackout`, `unheard`, `leaf`, `storm`, `drills` | 4927c82 | clean. In `storm` 23 of 388 destinations were late, and in `leaf` 24 of 538, each hit by a fault and warned of it. |
+| `crews`, `leases` | 4927c82 | **broken, and not fixed:** 1 and 2 warnings for copies that were on time, while a site's movers were being frozen or killed. No destination was late without an excuse. |
+
+The check on 16 separate machines was not run again.
+
+1. **A repair routed healthy destinations through a site that was down.** Its last resort is to count on a site's
+   return. That was meant for the site's own sake, but opened its links to every chunk of the request, so a destination
+   that the fault had never touched came to depend on it, and missed. The old audit excused that, as the warning named a
+   real fault. It showed in 4 of 400 small simulations with one fault each, and in none once such a repair had to leave
+   unhurt destinations unhurt (9b264b8). The audit now also refuses a booking that is moved onto a known fault.
+2. **The ledger removed a returning member again and again,** for the absence of its former self, until its daemon gave
+   up. 5647973 counts absence by identity.
+3. **One lost ledger member became two.** These machines had only the bundled etcd 3.5.1, which panics if a caller hangs
+   up during a transaction that only reads. A hedged read does just that when a new leader answers all its copies at
+   once. We first blamed the load. Reads now use no transaction (6a60104). The later runs used etcd 3.4.23, but for one
+   of `leaf`, which showed no panic.
+4. **A replaced lead made a false way into its site's store.** Its probe of the disk made the folders above it, one of
+   which was the link that its successor had renamed. Every later lead then found no datasets, and exited.
+5. **The check counted a replica whose removal had been granted** as held, since its site was cut off and had not yet
+   deleted it. Those chunks must cross again, so the proof was true. The rule was changed, and the record judged again.

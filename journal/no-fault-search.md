@@ -38,3 +38,27 @@ were late. Nothing in the search aims at a particular bug, beyond including its 
 At c4184bf, with a site's resources booked, the same 32 seeds all passed. We then widened the search (4446339) with
 rushes of `--asap`, fan-outs of tiny files, long names, planned work, `verify`, `space`, faster links and several movers.
 Seeds draw other workloads since then.
+
+## What it found in the new code
+
+Each run was on machines of 8 cores, mostly with two seeds at once.
+
+| At | Seeds | Failed | |
+|---|---|---|---|
+| c4184bf | 32 | 0 | the first version of the search |
+| 4446339 | 32, and 4 short ones on two cores each | 1 | seed 12: a publish of 1 kB took 10.6 s |
+| fd61276 | 72 | 1 | seed 61: two copies were late |
+| 3441d82, with the first fix for that | seed 61 twice; 24 with nothing but `shared_path` and `publishing` | 2; 0 | still late, and once a publish took 11.4 s |
+| 49a10b4 | 36 | 0 | with `shared_path`, so that seeds draw anew |
+| 8fb7ca7, with both fixes | the old seed 61, four times | 2 | That copy was always on time. In two runs the machine's host withheld 33% and 38% of its CPU; publishes then took up to 24 s, and once another copy was late. |
+
+- **A chunk that is slow to read held up its link.** In seed 61 a patient tree of 84,000 files sent its first chunk as work
+  ahead. The source needed 2.9 s to index and read it, while a booked copy waited behind it. The first fix let the
+  receiver cancel slow work ahead when a booking is due. It passed its unit test, and the seed still failed: the sender
+  went on waiting for the read. Now it does not (8fb7ca7). A *booked* chunk that is slow to read still takes link time
+  that nobody booked. `shared_path` was added to look for that, and has not yet made anything late.
+- **A crowd of tiny publishes had a long tail,** for two reasons. They took turns with each other, and so all ended last
+  (8f8e199). And each made four syncs under the store's lock, which is not fair. With three of them outside it (6429846),
+  the slowest of 1,200 publishes, 96 at a time, took 2.5 s instead of 4.8, in one run each.
+
+A failed seed now says how much CPU its machine's host withheld. That explains, and excuses nothing.
