@@ -21,6 +21,7 @@ from checks.outside.record import (
     Record,
 )
 from checks.outside.trees import flip_a_bit
+from checks.outside.workers import WORKER_FAULTS, strike_workers
 from duecast.lab import Lab
 
 _DAEMON_FAULTS = ("kill", "freeze", "isolate", "mute", "deafen")
@@ -38,6 +39,14 @@ class Faults(Operator):
         leader = status.body.get("leader") if dice.random() < 0.8 else None
         name = leader or dice.choice(self._lab.names.controllers)
         await self._daemon(dice.choice((*_DAEMON_FAULTS, "skew")), name, "controller", dice.uniform(1, 12), dice)
+
+    async def workers(self, dice: random.Random) -> None:
+        """One of the leader's planning workers is killed or frozen, or all are killed, or the process that forks them."""
+        leader = (await self._api.ask("status", "GET /status")).body.get("leader")
+        if leader and leader not in self._hurt:
+            kind = dice.choice(WORKER_FAULTS)
+            async with self._fault(kind, "nothing", [f"{leader}'s workers"]):
+                await strike_workers(self._lab, leader, kind, dice)
 
     async def member(self, dice: random.Random) -> None:
         kind = dice.choice((*_DAEMON_FAULTS, "empty", "old"))

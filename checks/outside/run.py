@@ -47,6 +47,7 @@ PHASES: dict[str, list[Lane]] = {
     "failover": [(Faults.controller, Faults.controller, Faults.member), (Faults.stampede, Faults.pause), *_PLANNED],
     "blackout": [(Faults.blackout, Faults.blackout, Faults.member), (Faults.controller, Faults.pause), *_PLANNED],
     "unheard": [(Faults.unheard_mover,), (Faults.unheard_mover, Faults.controller), *_PLANNED],
+    "workers": [(Faults.workers,), (Faults.workers, Faults.workers, Faults.controller), (Faults.stampede,), *_PLANNED],
     "leaf": [(Faults.leaf,), (Faults.controller, Faults.member, Faults.pause), *_PLANNED],
     "storm": [
         (Faults.controller, Faults.member, Faults.pause),
@@ -64,7 +65,7 @@ PHASES: dict[str, list[Lane]] = {
         *_PLANNED,
     ],
 }
-"""The first three take no capacity away, so no miss is excusable. In `leaf` and `crews`, only one at the leaf is."""
+"""The first four take no capacity away, so no miss is excusable. In `leaf` and `crews`, only one at the leaf is."""
 PHASES["leases"] = PHASES["crews"]
 
 
