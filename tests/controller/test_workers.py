@@ -6,6 +6,7 @@ import signal
 import time
 from contextlib import suppress
 from functools import partial
+from pathlib import Path
 from types import SimpleNamespace
 from typing import Any
 
@@ -15,9 +16,12 @@ import pytest
 from duecast.controller import timing
 from duecast.controller.api.operations import OPERATIONS
 from duecast.controller.errors import Busy, Failed
+from duecast.controller.planning import pool
 from duecast.controller.state_machine import Core
 from duecast.controller.state_machine.tasks import Search, ShouldStop, Task, search
 from duecast.model.api import CapacityAnswer, CapacityChange, RequestView, Submission
+from duecast.model.errors import Conflict
+from duecast.model.settings import Policy
 from duecast.planner.state import Planner
 from tests.controller.shell import Shell, shell_around
 from tests.controller.state_machine.stage import CALLER, Stage
@@ -85,6 +89,38 @@ async def test_with_every_worker_frozen_the_deadline_still_brings_an_answer(monk
         assert view.refusal
         await asyncio.sleep(0.5)
         assert not stage.timetable()
+
+
+async def test_a_frozen_worker_does_not_count_against_its_caller() -> None:
+    async with shell_around(Stage("a-b"), workers=2) as shell:
+        for frozen in shell.pool.pids:  # one of the two is the next to be given a search
+            signal_all([frozen], signal.SIGSTOP)
+            try:
+                assert all(view.promised for view in await asyncio.gather(submit(shell), submit(shell)))
+            finally:
+                signal_all([frozen], signal.SIGCONT)
+            await asyncio.sleep(0.2)
+
+
+async def test_a_frozen_fork_server_is_replaced(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(pool, "HUNG_S", 2.0)
+    async with shell_around(Stage("a-b"), workers=2) as shell:
+        first = shell.pool.pids
+        fork_server = int(Path(f"/proc/{first[0]}/stat").read_text().rpartition(")")[2].split()[1])
+        signal_all([fork_server], signal.SIGSTOP)
+        signal_all(first, signal.SIGKILL)
+        async with asyncio.timeout(60):
+            while not set(shell.pool.pids) - set(first):
+                await asyncio.sleep(0.05)
+        assert (await submit(shell)).promised
+
+
+async def test_searches_that_run_at_once_do_not_exceed_the_limit_on_active_requests() -> None:
+    stage = Stage("a-b", policy=Policy(max_active=2))
+    async with shell_around(stage, workers=2) as shell:
+        answers = await asyncio.gather(*(submit(shell) for _ in range(6)), return_exceptions=True)
+        assert len(stage.core.planner.promises) == 2
+        assert sum(isinstance(answer, Conflict) for answer in answers) == 4
 
 
 async def test_a_flood_is_turned_away_and_leaves_a_worker_for_others() -> None:

@@ -62,6 +62,14 @@ def test_a_tenant_may_have_only_so_many_active_requests_and_datasets() -> None:
     assert stage.submit(view.dataset, "b", 400).promised
 
 
+def test_publishes_that_were_hashed_at_once_do_not_exceed_the_limit_on_datasets() -> None:
+    stage = Stage("a-b", policy=Policy(max_datasets=1))
+    first = stage.publish("a", 1)
+    with pytest.raises(Conflict, match="max_datasets"):
+        stage.publish("a", 1)
+    assert [view.dataset for view in stage.core.datasets()] == [first]
+
+
 def remove_original(stage: Stage, dataset: str) -> None:
     stage.core.remove_replica(dataset, "a", CALLER, stage.now_s)
     del stage.held["a"][dataset]

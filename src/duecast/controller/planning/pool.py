@@ -45,7 +45,7 @@ WATCH_S = 0.1
 SILENT_S = 5 * protocol.PROGRESS_S
 """A search whose worker has said nothing for this long is given to a second worker as well."""
 HUNG_S = 15.0
-"""A worker that has said nothing for this long in a search is killed."""
+"""A worker that has said nothing for this long in a search is killed. So is a fork server that has not forked."""
 MAX_BACKLOG_BYTES = 256 << 20
 """A worker that leaves this much unread is killed. Its successor gets a snapshot instead."""
 MAX_DEATHS = 3
@@ -88,6 +88,8 @@ class _Worker:
     """What it is searching for. Unless it is among the job's workers, nobody wants the result any more."""
     began_s: float = 0.0
     heard_s: float = 0.0
+    silent: bool = False
+    """Its search is open to another worker, and it does not count as one of its caller's."""
     searched_s: float = 0.0
     """By its own clock. Ours would count a pause of this thread too, and make an honest caller look like a flood."""
 
@@ -109,6 +111,7 @@ class _Queue:
 
     waiting: deque[Job] = field(default_factory=deque)
     running: int = 0
+    """The workers that search for this caller, other than silent ones."""
     usual_s: float = 0.0
     """A moving average of the time that its searches take."""
 
@@ -119,6 +122,8 @@ class Pool:
         self._feed: Feed | None = None
         self.started = asyncio.Event()
         """The fork server has loaded the planner, so workers can be had at once."""
+        self._has_forked = False
+        """Until the present fork server has, it may be compiling, which takes minutes."""
         self._followed = asyncio.Event()
         self._workers: list[_Worker] = []
         self._idle: list[_Worker] = []
@@ -161,13 +166,21 @@ class Pool:
 
     def cancel(self, job: Job) -> None:
         """Nothing more is delivered for it."""
-        with suppress(KeyError, ValueError):
-            self._queues[job.caller].waiting.remove(job)
+        self._stop_waiting(job)
         for worker in job.workers if job.deadline_s == math.inf else ():
             worker.kill()
         job.workers = []
 
     # Who goes next.
+
+    def _stop_waiting(self, job: Job) -> None:
+        with suppress(KeyError, ValueError):
+            self._queues[job.caller].waiting.remove(job)
+
+    def _start_again(self, job: Job) -> None:
+        self._stop_waiting(job)
+        job.again = True
+        self.start(job)
 
     def _dispatch(self) -> None:
         while self._idle and (caller := self._next_caller()):
@@ -214,8 +227,11 @@ class Pool:
         if isinstance(message, protocol.Progress):
             worker.searched_s = message.searched_s
         wanted = worker in job.workers
+        if wanted and worker.silent:
+            self._stop_waiting(job)
         if wanted:
             job.workers = [worker]
+        self._set_silent(worker, silent=False)
         if isinstance(message, Found | protocol.Crashed):
             self._release(worker)
         if isinstance(message, protocol.Crashed):
@@ -227,8 +243,14 @@ class Pool:
         if wanted and not isinstance(message, protocol.Progress):
             job.deliver(message)
 
+    def _set_silent(self, worker: _Worker, *, silent: bool) -> None:
+        assert worker.job
+        self._queues[worker.job.caller].running += worker.silent - silent
+        worker.silent = silent
+
     def _release(self, worker: _Worker) -> None:
         if job := worker.job:
+            self._set_silent(worker, silent=False)
             queue, took_s = self._queues[job.caller], worker.searched_s
             self._metrics.searched(took_s)
             queue.running, queue.usual_s = queue.running - 1, queue.usual_s + (took_s - queue.usual_s) / 8
@@ -239,15 +261,15 @@ class Pool:
         self._workers.remove(worker)
         with suppress(ValueError):
             self._idle.remove(worker)
-        orphan = worker.job if worker.job and worker.job.workers == [worker] else None
+        orphan = worker.job if _is_last_hope(worker) else None
         self._release(worker)
         if orphan:
             log.warning("planning worker %d ended in the middle of a search", worker.pid)
             orphan.deaths += 1
             if orphan.deaths < MAX_DEATHS or orphan.caller is REPLAN:
-                orphan.again = True
-                self.start(orphan)
+                self._start_again(orphan)
             else:
+                self.cancel(orphan)
                 orphan.deliver(Busy("the planning workers keep ending"))
 
     # The processes.
@@ -256,6 +278,7 @@ class Pool:
         """Keeps the workers running until it is cancelled."""
         while True:
             ours, theirs = socket.socketpair()
+            self._has_forked = False
             with ours:
                 with theirs:
                     command = "-m", protocol.__name__, str(theirs.fileno())
@@ -267,11 +290,11 @@ class Pool:
                     with suppress(ProcessLookupError):
                         server.kill()
                     await server.wait()
-            log.warning("the planning workers' fork server ended, and is started again")
+            log.warning("the planning workers' fork server ended or hangs, and is started again")
             await asyncio.sleep(RESPAWN_S)
 
     async def _keep(self, fork_server: socket.socket) -> None:
-        """Keeps one worker running."""
+        """Keeps one worker running. Returns if the fork server hangs."""
         while True:
             ours, theirs = socket.socketpair()
             with theirs, suppress(ConnectionError):
@@ -281,6 +304,8 @@ class Pool:
             try:
                 with suppress(ConnectionError, asyncio.IncompleteReadError):
                     await self._serve(reader, writer)
+            except TimeoutError:
+                return
             finally:
                 writer.transport.abort()
             await asyncio.sleep(began_s + RESPAWN_S - time.monotonic())
@@ -290,8 +315,9 @@ class Pool:
             (size,) = protocol.LENGTH.unpack(await reader.readexactly(protocol.LENGTH.size))
             return pickle.loads(await reader.readexactly(size))
 
-        ready = await receive()
+        ready = await asyncio.wait_for(receive(), HUNG_S if self._has_forked else None)
         assert isinstance(ready, protocol.Ready)
+        self._has_forked = True
         self.started.set()
         await self._followed.wait()
         self._workers.append(worker := _Worker(ready.pid, writer))
@@ -347,5 +373,14 @@ class Pool:
         if silent_s > HUNG_S or worker.writer.transport.get_write_buffer_size() > MAX_BACKLOG_BYTES:
             log.warning("planning worker %d hangs, and is replaced", worker.pid)
             worker.kill()
-        elif worker.job and silent_s > SILENT_S and worker.job.workers[-1:] == [worker] and self._idle:
-            self._assign(worker.job, self._idle.pop())
+        elif worker.job and silent_s > SILENT_S and not worker.silent:
+            self._set_silent(worker, silent=True)
+            if _is_last_hope(worker):
+                self._start_again(worker.job)
+            self._dispatch()
+
+
+def _is_last_hope(worker: _Worker) -> bool:
+    """Whether its search is still wanted, and every other worker that has it is silent."""
+    workers = worker.job.workers if worker.job else []
+    return worker in workers and all(each.silent for each in workers if each is not worker)

@@ -99,6 +99,8 @@ class Catalogue:
             raise Conflict(f"site {source} describes dataset {dataset.folder} differently from its first source")
         if source in record.removals:
             raise Conflict(f"site {source} is still removing {dataset.folder}; publish it again in a moment")
+        if caller.tenant not in record.publications:  # others may have been hashed at the same time
+            self.check_room(caller.tenant)
         record.publications[caller.tenant] = PublicationRecord(source, now_s)
         if next(iter(record.publications)) == caller.tenant and not record.unowned:
             record.source, record.published_s = source, now_s

@@ -142,8 +142,7 @@ class Core:
             if record.body not in (digest, body):
                 raise Conflict(f"Idempotency-Key: {key!r} was used for {record.id}, which asked for something else")
             return (yield from self._answer_again(record))
-        if self._requests.active_count[caller.tenant] >= (limit := self.planner.settings.policy.max_active):
-            raise Conflict(f"tenant {caller.tenant} has {limit} active requests; wait, or raise policy.max_active")
+        self._requests.check_room(caller.tenant)
         published = self._catalogue.find(submission.dataset, caller.tenant)
         source = published.publication(caller.tenant).source
         self._catalogue.check_reported(published, source)

@@ -24,6 +24,7 @@ from duecast.controller.state_machine.warning import Warnings
 from duecast.model.api import Refusal, RequestState
 from duecast.model.causes import ClusterFileChanged, Failure, RemovedFromClusterFile
 from duecast.model.dataset import Dataset
+from duecast.model.errors import Conflict
 from duecast.model.fair_share import FairShare
 from duecast.model.orders import Duty, Holding
 from duecast.model.units import format_duration
@@ -140,6 +141,11 @@ class Requests:
     def _waiting(self, record: RequestRecord) -> list[str]:
         """The destinations that are not complete, of those that the cluster file has."""
         return [site for site in record.waiting if site in self._number]
+
+    def check_room(self, tenant: str) -> None:
+        """Raises if the tenant may have no more active requests."""
+        if self.active_count[tenant] >= (limit := self._planner.settings.policy.max_active):
+            raise Conflict(f"tenant {tenant} has {limit} active requests; wait, or raise policy.max_active")
 
     def next_id(self) -> str:
         """The number of the request's first event, unless that of an earlier request is still held back."""
