@@ -1,8 +1,11 @@
 """What is kept of requests, events and datasets is bounded, and one caller's flood costs no other anything."""
 
+from unittest.mock import patch
+
 import pytest
 
 from duecast.controller.state_machine import records, requests
+from duecast.controller.state_machine.order_book import OrderBook
 from duecast.model.api import Caller, Submission
 from duecast.model.errors import Conflict, NotFound, Unavailable
 from duecast.model.orders import Holding, Inventory
@@ -68,6 +71,24 @@ def test_publishes_that_were_hashed_at_once_do_not_exceed_the_limit_on_datasets(
     with pytest.raises(Conflict, match="max_datasets"):
         stage.publish("a", 1)
     assert [view.dataset for view in stage.core.datasets()] == [first]
+
+
+def test_many_requests_for_one_dataset_are_bounded_and_share_the_making_of_a_duty() -> None:
+    stage = Stage("a-b")
+    dataset = stage.publish("a", 1)
+    submission = Submission(dataset=dataset.id, destinations=("b",), within_s=400)
+    for number in range(1000):
+        assert stage.core.submit(submission, f"key-{number}", FLOODER, stage.now_s).promised
+    with pytest.raises(Conflict, match="1000 active requests for"):
+        stage.submit(dataset, "b", 400, FLOODER)
+    assert stage.submit(dataset, "b", 400).promised
+    with patch.object(OrderBook, "assign", autospec=True, side_effect=OrderBook.assign) as assign:
+        stage.fail_over()
+        stage.wait(10)
+        stage.held["b"][dataset.id] = stage.held["a"][dataset.id]
+        stage.wait(1)
+    assert not stage.core.planner.promises
+    assert assign.call_count < 10
 
 
 def remove_original(stage: Stage, dataset: str) -> None:

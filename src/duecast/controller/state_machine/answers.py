@@ -134,7 +134,7 @@ class Answers:
 
     def _commit(self, ask: Ask, tenant: str, yes: Yes, moves: Proposal) -> bool:
         """Makes the promise, if all that its search took for granted is still so."""
-        self._requests.check_room(tenant)
+        self._requests.check_room(tenant, ask.dataset)
         planner, promise, plan = self._planner, yes.promise, yes.promise.plan
         promise.id, promise.plan = self._requests.next_id(), NO_PLAN
         if _Inquiry(planner, ask).obstacle() or over_quota(

@@ -142,8 +142,8 @@ class Core:
             if record.body not in (digest, body):
                 raise Conflict(f"Idempotency-Key: {key!r} was used for {record.id}, which asked for something else")
             return (yield from self._answer_again(record))
-        self._requests.check_room(caller.tenant)
         published = self._catalogue.find(submission.dataset, caller.tenant)
+        self._requests.check_room(caller.tenant, published.dataset)
         source = published.publication(caller.tenant).source
         self._catalogue.check_reported(published, source)
         dataset, names = published.dataset, destinations_in(submission, source, self._topology)
@@ -316,6 +316,7 @@ class Core:
         for promise in self.planner.changed:
             self._requests.publish_plan(promise)
         self.planner.changed.clear()
+        self._requests.assign_duties()
         orders = self._orders.issue(now_s)
         marked = self._unacknowledged.mark(orders)
         output = Output(self._outbox.drain_changes(), self._outbox.drain_events(), orders, bool(marked))

@@ -36,6 +36,8 @@ MAX_ENDED_BYTES, MAX_REFUSED_BYTES = 100_000_000, 20_000_000
 """The ledger's space for accepted requests that have ended, and for refused ones. Tokens share each fairly."""
 MIN_RECORD_BYTES = 1000
 """A smaller record counts as this large, which bounds their number too."""
+MAX_ACTIVE_PER_DATASET = 1000
+"""Of one tenant. They cost no capacity, so nothing else bounds them, and one landing completes them all in one turn."""
 LAPSED = Refusal(
     "no_plan_found", "the leader failed before it could answer, and its first rounds have passed; ask again"
 )
@@ -58,6 +60,8 @@ class Requests:
         self.by_key: dict[tuple[str, str], RequestRecord] = {}
         self.active: defaultdict[str, list[RequestRecord]] = defaultdict(list)
         """For each dataset."""
+        self._stale_duties: defaultdict[str, set[int]] = defaultdict(set)
+        """For each dataset, the sites whose duty `assign_duties` must make again."""
         self.owed_bytes: Counter[str] = Counter()
         """For each tenant, size times the destinations that have not landed."""
         self.losses = Losses(planner, sites, capacity, outbox, self.by_id)
@@ -99,6 +103,7 @@ class Requests:
         for id_ in (*(record.id for record in records), *deleted_in(changes, "unacknowledged")):
             if id_ in self.by_id and id_ not in self._unacknowledged.inherited:
                 self.warnings.note(self.by_id[id_])
+        self.assign_duties()
 
     def _apply_news(self, record: RequestRecord, news: RequestRecord) -> None:
         """Changes an active request's record in place, since several indexes refer to it."""
@@ -142,8 +147,10 @@ class Requests:
         """The destinations that are not complete, of those that the cluster file has."""
         return [site for site in record.waiting if site in self._number]
 
-    def check_room(self, tenant: str) -> None:
-        """Raises if the tenant may have no more active requests."""
+    def check_room(self, tenant: str, dataset: Dataset) -> None:
+        """Raises if the tenant may have no more active requests, or no more for this dataset."""
+        if sum(each.caller.tenant == tenant for each in self.active.get(dataset.id, ())) >= MAX_ACTIVE_PER_DATASET:
+            raise Conflict(f"tenant {tenant} has {MAX_ACTIVE_PER_DATASET} active requests for {dataset.folder}")
         if self.active_count[tenant] >= (limit := self._planner.settings.policy.max_active):
             raise Conflict(f"tenant {tenant} has {limit} active requests; wait, or raise policy.max_active")
 
@@ -260,7 +267,14 @@ class Requests:
     def _owe(self, record: RequestRecord, site: str, copies: int) -> None:
         """The request is owed one copy more at this site, or one less."""
         self.owed_bytes[record.caller.tenant] += copies * record.dataset.size_bytes
-        self._assign(record.dataset, self._number[site])
+        self._stale_duties[record.dataset.id].add(self._number[site])
+
+    def assign_duties(self) -> None:
+        """Call before orders are issued. A duty lists all its requests, so it is made once for many changes."""
+        for dataset, sites in self._stale_duties.items():
+            for site in sorted(sites):
+                self._assign(self.active[dataset][0].dataset, site)
+        self._stale_duties.clear()
 
     def _assign(self, dataset: Dataset, site: int) -> None:
         """Tell the site of every request that waits for the dataset there."""
@@ -279,7 +293,7 @@ class Requests:
         self._orders.pin(promise.dataset, (backbone.heads[link] for link in promise.plan.routes))
         self._orders.list_bookings(promise)
         for site in promise.given_up | (self._orders.unbooked_sites(promise.dataset.id) & promise.destinations):
-            self._assign(promise.dataset, site)
+            self._stale_duties[promise.dataset.id].add(site)
 
     def landed(self, dataset: str, site: str, holding: Holding, now_s: float) -> None:
         """A replica that is older than a request may have been deleted or edited, so only the mover's word counts."""
@@ -330,6 +344,7 @@ class Requests:
             self._owe(record, site, -1)
         if not self.active[dataset]:
             del self.active[dataset]
+            self._stale_duties.pop(dataset, None)
             self._orders.dismiss(dataset)
             self._sites.unpin(dataset)
 
