@@ -41,6 +41,10 @@ def signal_all(pids: list[int], number: signal.Signals) -> None:
             os.kill(pid, number)
 
 
+def parent_of(pid: int) -> int:
+    return int(Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[1])
+
+
 def take(duration_s: float, _: Planner, should_stop: ShouldStop) -> None:
     until_s = time.monotonic() + duration_s
     while time.monotonic() < until_s and not should_stop():
@@ -106,8 +110,7 @@ async def test_a_frozen_fork_server_is_replaced(monkeypatch: pytest.MonkeyPatch)
     monkeypatch.setattr(pool, "HUNG_S", 2.0)
     async with shell_around(Stage("a-b"), workers=2) as shell:
         first = shell.pool.pids
-        fork_server = int(Path(f"/proc/{first[0]}/stat").read_text().rpartition(")")[2].split()[1])
-        signal_all([fork_server], signal.SIGSTOP)
+        signal_all([parent_of(first[0])], signal.SIGSTOP)
         signal_all(first, signal.SIGKILL)
         async with asyncio.timeout(60):
             while not set(shell.pool.pids) - set(first):
