@@ -41,7 +41,7 @@ class Faults(Operator):
         await self._daemon(dice.choice((*_DAEMON_FAULTS, "skew")), name, "controller", dice.uniform(1, 12), dice)
 
     async def workers(self, dice: random.Random) -> None:
-        """One of the leader's planning workers is killed or frozen, or all are killed, or the process that forks them."""
+        """One of the leader's planning workers is killed or frozen, or all are killed, or their fork server."""
         leader = (await self._api.ask("status", "GET /status")).body.get("leader")
         if leader and leader not in self._hurt:
             kind = dice.choice(WORKER_FAULTS)

@@ -59,10 +59,11 @@ class Race:
             for _ in range(self._dice.choice((2, 5, 12))):
                 await self._new_dataset()
             term, idle = (await self._admin.status()).term, await self._largest_copies()
-            lanes = [(self._submit, 0.5)] * 4 + [(self._burst, 10), (self._cancel, 0.4), (self._drain, 5)]
+            lanes: list[tuple[Callable[[], Awaitable[None]], float]] = [(self._submit, 0.5)] * 4
+            lanes += [(self._burst, 10), (self._cancel, 0.4), (self._drain, 5)]
             lanes += [(self._drain, 5), (self._remove, 0.3), (self._clear, 6), (self._new_dataset, 6)]
             lanes += {"none": [], "workers": [(self._hurt_workers, 6)], "leader": [(self._kill_leader, 25)]}[faults]
-            await asyncio.gather(*(self._repeat(*lane, time.time() + seconds) for lane in lanes))
+            await asyncio.gather(*(self._repeat(act, gap_s, time.time() + seconds) for act, gap_s in lanes))
             await self._judge(idle)
             if faults != "leader" and (await self._admin.status()).term != term:
                 self.wrong.append("the leader changed")
@@ -149,7 +150,7 @@ class Race:
         await asyncio.gather(self._submit(dataset), *(self._remove(dataset, site) for site in SITES))
 
     async def _drain(self) -> None:
-        dice, (a, b) = self._dice, self._dice.choice(LINKS)
+        dice, (a, b) = self._dice, tuple(self._dice.choice(LINKS))
         start = as_datetime(time.time() + dice.choice((0, 3, 10)))
         end, rate_bps = start + timedelta(seconds=dice.uniform(3, 15)), dice.choice((0, RATE_BPS // 2))
         change = CapacityChange(a, dice.choice((b, b, None)), rate_bps, start, end, dry_run=dice.random() < 0.2)

@@ -16,23 +16,27 @@ WORKER_FAULTS = ("worker killed", "worker frozen", "all workers killed", "fork s
 async def strike_workers(lab: Lab, controller: str, kind: str, dice: random.Random) -> None:
     """Strikes, and returns when the fault is over."""
     with suppress(LabError, KeyError):
-        servers = _children(lab.daemons.pid(controller))
-        if not (workers := [pid for server in servers for pid in _children(server)]):
+        pid = lab.daemons.pid(controller)
+        servers, workers = _processes_of(pid)
+        if not workers:
             return
         victims = {"all workers killed": workers, "fork server killed": servers}.get(kind, [dice.choice(workers)])
         _signal(victims, signal.SIGSTOP if kind == "worker frozen" else signal.SIGKILL)
         if kind == "worker frozen":
             await asyncio.sleep(dice.uniform(3, 20))
-            _signal([pid for server in servers for pid in _children(server) if pid in victims], signal.SIGCONT)
+            _signal([each for each in _processes_of(pid)[1] if each in victims], signal.SIGCONT)
 
 
-def _children(pid: int) -> list[int]:
-    found = []
+def _processes_of(controller: int) -> tuple[list[int], list[int]]:
+    """The fork server and the workers, which are all else in the controller's process group."""
+    servers: list[int] = []
+    workers: list[int] = []
     for stat in Path("/proc").glob("[0-9]*/stat"):
         with suppress(OSError):
-            if int(stat.read_text().rpartition(")")[2].split()[1]) == pid:
-                found.append(int(stat.parent.name))
-    return found
+            pid, (state, parent, group, *_) = int(stat.parent.name), stat.read_text().rpartition(")")[2].split()
+            if int(group) == controller != pid and state != "Z":
+                (servers if int(parent) == controller else workers).append(pid)
+    return servers, workers
 
 
 def _signal(pids: list[int], number: signal.Signals) -> None:

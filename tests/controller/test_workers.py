@@ -106,6 +106,15 @@ async def test_a_frozen_worker_does_not_count_against_its_caller() -> None:
             await asyncio.sleep(0.2)
 
 
+async def test_workers_outlive_their_fork_server() -> None:
+    async with shell_around(Stage("a-b"), workers=2) as shell:
+        first = shell.pool.pids
+        signal_all([parent_of(first[0])], signal.SIGKILL)
+        await asyncio.sleep(0.3)
+        assert shell.pool.pids == first
+        assert (await submit(shell)).promised
+
+
 async def test_a_frozen_fork_server_is_replaced(monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setattr(pool, "HUNG_S", 2.0)
     async with shell_around(Stage("a-b"), workers=2) as shell:

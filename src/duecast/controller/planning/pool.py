@@ -106,6 +106,14 @@ class _Worker:
 
 
 @dataclass
+class _ForkServer:
+    connection: socket.socket
+    has_forked: bool = False
+    """Until it has, it may be compiling, which takes minutes."""
+    hangs: asyncio.Event = field(default_factory=asyncio.Event)
+
+
+@dataclass
 class _Queue:
     """One caller's searches."""
 
@@ -122,8 +130,7 @@ class Pool:
         self._feed: Feed | None = None
         self.started = asyncio.Event()
         """The fork server has loaded the planner, so workers can be had at once."""
-        self._has_forked = False
-        """Until the present fork server has, it may be compiling, which takes minutes."""
+        self._fork_server: _ForkServer | None = None
         self._followed = asyncio.Event()
         self._workers: list[_Worker] = []
         self._idle: list[_Worker] = []
@@ -276,48 +283,53 @@ class Pool:
 
     async def run(self) -> None:
         """Keeps the workers running until it is cancelled."""
+        keepers = (self._keep_worker() for _ in range(self._size))
+        await first_to_end(self._keep_fork_server(), self._watch(), self._load(), *keepers)
+
+    async def _keep_fork_server(self) -> None:
+        """The workers outlive it, since its successor takes seconds to load the planner."""
         while True:
             ours, theirs = socket.socketpair()
-            self._has_forked = False
             with ours:
                 with theirs:
                     command = "-m", protocol.__name__, str(theirs.fileno())
-                    server = await asyncio.create_subprocess_exec(sys.executable, *command, pass_fds=[theirs.fileno()])
+                    process = await asyncio.create_subprocess_exec(sys.executable, *command, pass_fds=[theirs.fileno()])
+                self._fork_server = server = _ForkServer(ours)
                 try:
-                    keepers = (self._keep(ours) for _ in range(self._size))
-                    await first_to_end(server.wait(), self._watch(), self._load(), *keepers)
+                    await first_to_end(process.wait(), server.hangs.wait())
                 finally:
+                    self._fork_server = None
                     with suppress(ProcessLookupError):
-                        server.kill()
-                    await server.wait()
+                        process.kill()
+                    await process.wait()
             log.warning("the planning workers' fork server ended or hangs, and is started again")
             await asyncio.sleep(RESPAWN_S)
 
-    async def _keep(self, fork_server: socket.socket) -> None:
-        """Keeps one worker running. Returns if the fork server hangs."""
+    async def _keep_worker(self) -> None:
         while True:
-            ours, theirs = socket.socketpair()
-            with theirs, suppress(ConnectionError):
-                socket.send_fds(fork_server, [b"+"], [theirs.fileno()])
-            reader, writer = await asyncio.open_unix_connection(sock=ours, limit=1 << 20)
             began_s = time.monotonic()
-            try:
-                with suppress(ConnectionError, asyncio.IncompleteReadError):
-                    await self._serve(reader, writer)
-            except TimeoutError:
-                return
-            finally:
-                writer.transport.abort()
+            if server := self._fork_server:
+                ours, theirs = socket.socketpair()
+                with theirs, suppress(ConnectionError):
+                    socket.send_fds(server.connection, [b"+"], [theirs.fileno()])
+                reader, writer = await asyncio.open_unix_connection(sock=ours, limit=1 << 20)
+                try:
+                    with suppress(ConnectionError, asyncio.IncompleteReadError):
+                        await self._serve(server, reader, writer)
+                except TimeoutError:
+                    server.hangs.set()
+                finally:
+                    writer.transport.abort()
             await asyncio.sleep(began_s + RESPAWN_S - time.monotonic())
 
-    async def _serve(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+    async def _serve(self, server: _ForkServer, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         async def receive() -> object:
             (size,) = protocol.LENGTH.unpack(await reader.readexactly(protocol.LENGTH.size))
             return pickle.loads(await reader.readexactly(size))
 
-        ready = await asyncio.wait_for(receive(), HUNG_S if self._has_forked else None)
+        ready = await asyncio.wait_for(receive(), HUNG_S if server.has_forked else None)
         assert isinstance(ready, protocol.Ready)
-        self._has_forked = True
+        server.has_forked = True
         self.started.set()
         await self._followed.wait()
         self._workers.append(worker := _Worker(ready.pid, writer))
