@@ -17,17 +17,17 @@ async def strike_workers(lab: Lab, controller: str, kind: str, dice: random.Rand
     """Strikes, and returns when the fault is over."""
     with suppress(LabError, KeyError):
         pid = lab.daemons.pid(controller)
-        servers, workers = _processes_of(pid)
+        servers, workers = processes_of(pid)
         if not workers:
             return
         victims = {"all workers killed": workers, "fork server killed": servers}.get(kind, [dice.choice(workers)])
-        _signal(victims, signal.SIGSTOP if kind == "worker frozen" else signal.SIGKILL)
+        signal_all(victims, signal.SIGSTOP if kind == "worker frozen" else signal.SIGKILL)
         if kind == "worker frozen":
             await asyncio.sleep(dice.uniform(3, 20))
-            _signal([each for each in _processes_of(pid)[1] if each in victims], signal.SIGCONT)
+            signal_all([each for each in processes_of(pid)[1] if each in victims], signal.SIGCONT)
 
 
-def _processes_of(controller: int) -> tuple[list[int], list[int]]:
+def processes_of(controller: int) -> tuple[list[int], list[int]]:
     """The fork server and the workers, which are all else in the controller's process group."""
     servers: list[int] = []
     workers: list[int] = []
@@ -39,7 +39,7 @@ def _processes_of(controller: int) -> tuple[list[int], list[int]]:
     return servers, workers
 
 
-def _signal(pids: list[int], number: signal.Signals) -> None:
+def signal_all(pids: list[int], number: signal.Signals) -> None:
     for pid in pids:
         with suppress(ProcessLookupError):
             os.kill(pid, number)

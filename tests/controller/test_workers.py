@@ -1,10 +1,8 @@
 """Real planning workers that are killed, frozen and flooded."""
 
 import asyncio
-import os
 import signal
 import time
-from contextlib import suppress
 from functools import partial
 from pathlib import Path
 from types import SimpleNamespace
@@ -13,6 +11,7 @@ from typing import Any
 import msgspec
 import pytest
 
+from checks.outside.workers import signal_all
 from duecast.controller import timing
 from duecast.controller.api.operations import OPERATIONS
 from duecast.controller.errors import Busy, Failed
@@ -33,12 +32,6 @@ async def submit(shell: Shell, chunks: int = 10) -> RequestView:
     return await shell.scheduler.ask(
         "user", lambda core, now_s: core.submit_task(submission, dataset.id, CALLER, now_s)
     )
-
-
-def signal_all(pids: list[int], number: signal.Signals) -> None:
-    for pid in pids:
-        with suppress(ProcessLookupError):
-            os.kill(pid, number)
 
 
 def parent_of(pid: int) -> int:

@@ -35,7 +35,7 @@ class Controller:
         self.clock = ClusterClock(len(cluster.sites))
         self.metrics = Metrics()
         self.pool = Pool(cluster.controllers[name].workers or default_size(), self.clock.now_s, self.metrics)
-        self.standing = Standing(cluster, name, peers, self.clock)
+        self.standing = Standing(cluster, name, peers, self.clock, self.pool)
         self.sessions = Sessions(cluster, self.clock, self.metrics, self.standing.turned_away)
         self.warm = False
         """It has a live state machine, and so could take over."""

@@ -64,6 +64,7 @@ class Leadership:
                     tasks.create_task(loop)
                 tasks.create_task(standing.watch_reach(self.movers))
                 tasks.create_task(standing.watch_visits())
+                tasks.create_task(standing.watch_workers())
                 for webhook in self.webhooks:
                     tasks.create_task(webhook.run(self.scheduler, self.commits, self.peers.session))
                 await self._failure

@@ -3,6 +3,7 @@
 The ledger elects whoever reaches the ledger. A leader that the movers cannot reach would keep its lease for ever, and
 call every site down. It cannot tell that from a real outage by itself, but the standbys can: movers knock there.
 One that no caller and no standby can reach would keep it too. That one can tell: the standbys stop asking the time.
+And so would one that has lost its planning workers, without which it can answer no request.
 """
 
 import asyncio
@@ -16,6 +17,7 @@ from duecast.config import Cluster
 from duecast.controller.clock import ClusterClock
 from duecast.controller.movers.sessions import Sessions
 from duecast.controller.peers import Peers
+from duecast.controller.planning.pool import Pool
 
 PATH = "/v1/standing"
 ASK_EVERY_S = 0.5
@@ -29,7 +31,7 @@ IDLE_CHECKS, MAX_IDLE_CHECKS = 10, 10_000
 
 
 class CutOff(Exception):
-    """Another controller would reach more movers or users, so the term must end."""
+    """Another controller would reach more movers or users, or could plan, so the term must end."""
 
 
 class Report(msgspec.Struct, frozen=True):
@@ -37,11 +39,14 @@ class Report(msgspec.Struct, frozen=True):
     """The cluster's clock, which only the leader tells."""
     turned_away: frozenset[str] = frozenset()
     """The sites that have knocked here lately, while this controller did not lead."""
+    can_plan: bool = False
+    """Most of its planning workers could run a search."""
 
 
 class Standing:
-    def __init__(self, cluster: Cluster, name: str, peers: Peers, clock: ClusterClock) -> None:
-        self._cluster, self._name, self._peers, self._clock = cluster, name, peers, clock
+    def __init__(self, cluster: Cluster, name: str, peers: Peers, clock: ClusterClock, pool: Pool) -> None:
+        self._cluster, self._name, self._peers, self._clock, self._pool = cluster, name, peers, clock, pool
+        self._others = [other for other in cluster.controllers if other != name]
         self._knocked_s: dict[str, float] = {}
         self._idle_checks, self._max_idle_checks = 0, IDLE_CHECKS
 
@@ -56,7 +61,7 @@ class Standing:
     def report(self, *, leading: bool) -> Report:
         since_s = time.monotonic() - KNOCK_S
         sites = frozenset(site for site, knocked_s in self._knocked_s.items() if knocked_s > since_s)
-        return Report(self._clock.now_s() if leading else None, sites)
+        return Report(self._clock.now_s() if leading else None, sites, self._pool.warm)
 
     async def keep_time(self, leader: Callable[[], str | None]) -> None:
         """While a standby, takes the time from the leader."""
@@ -69,16 +74,24 @@ class Standing:
 
     async def watch_reach(self, movers: Sessions) -> None:
         """While the leader, raises CutOff if more movers reach only a standby than reach us."""
-        others = [name for name in self._cluster.controllers if name != self._name]
         looks = 0
         while looks < CONVINCED_AFTER:
             await asyncio.sleep(ASK_EVERY_S)
             few = 2 * len(movers.heard()) < len(self._cluster.sites)
-            reports = await asyncio.gather(*map(self._ask, others)) if few else []
+            reports = await asyncio.gather(*map(self._ask, self._others)) if few else []
             heard = movers.heard()
             strays = max((len(report.turned_away - heard) for report in reports), default=0)
             looks = looks + 1 if strays > len(heard) else 0
         raise CutOff(f"{strays} movers cannot reach this controller, but can reach another")
+
+    async def watch_workers(self) -> None:
+        """While the leader, raises CutOff if it has no planning worker, nor gets one at once, and a standby has."""
+        looks = 0
+        while looks < CONVINCED_AFTER:
+            await asyncio.sleep(ASK_EVERY_S)
+            reports = await asyncio.gather(*map(self._ask, self._others)) if self._pool.is_empty else []
+            looks = looks + 1 if any(report.can_plan for report in reports) else 0
+        raise CutOff("this controller has no planning workers, and another has")
 
     async def watch_visits(self) -> None:
         """While the leader, raises CutOff if nobody calls. The standbys may be dead, so it waits longer each time."""

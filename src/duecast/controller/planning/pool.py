@@ -151,6 +151,11 @@ class Pool:
         return 2 * len(self.pids) > self._size
 
     @property
+    def is_empty(self) -> bool:
+        """Whether it has no worker at all, not even one that is still loading."""
+        return not self._workers
+
+    @property
     def waiting(self) -> int:
         return sum(len(queue.waiting) for queue in self._queues.values())
 
