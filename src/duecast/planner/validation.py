@@ -70,13 +70,21 @@ def capacity_problem(window: Window, before: Plan, after: Plan, shared: Callable
     doubtful = after.bookings[overbooked(window, after.bookings) | (after.bookings[:, ROUND] < window.first)]
     if not len(doubtful):
         return None
-    end_round, wanted = doubtful[:, ROUND].max() + 1, _chunks_by_cell([doubtful])
-    had = _chunks_by_cell([before.until(end_round)])
-    gained = [cell for cell, chunks in wanted.items() if chunks.bit_count() > had[cell].bit_count()]
-    if gained:
-        had = _chunks_by_cell(plan.until(end_round) for plan in (before, *shared()))
-        gained = [cell for cell in gained if wanted[cell] & ~had[cell]]
+    end_round = doubtful[:, ROUND].max() + 1
+    cells, wanted = np.unique(_cell_numbers(doubtful), return_inverse=True)
+    old = before.until(end_round)
+    had_at = np.searchsorted(cells, _cell_numbers(old)).clip(max=len(cells) - 1)
+    had = (old[:, END] - old[:, FIRST]) * (cells[had_at] == _cell_numbers(old))
+    grown = np.bincount(wanted, doubtful[:, END] - doubtful[:, FIRST]) > np.bincount(had_at, had, len(cells))
+    if not grown.any():
+        return None
+    all_had = _chunks_by_cell(plan.until(end_round) for plan in (before, *shared()))
+    gained = [cell for cell, chunks in _chunks_by_cell([doubtful[grown[wanted]]]).items() if chunks & ~all_had[cell]]
     return f"no room at (link, round) {gained[0]}" if gained else None
+
+
+def _cell_numbers(bookings: Ints) -> Ints:
+    return bookings[:, LINK] << 40 | bookings[:, ROUND]
 
 
 def _chunks_by_cell(parts: Iterable[Ints]) -> defaultdict[tuple[int, int], Chunks]:

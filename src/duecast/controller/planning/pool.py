@@ -186,7 +186,7 @@ class Pool:
     # Who goes next.
 
     def _stop_waiting(self, job: Job) -> None:
-        with suppress(KeyError, ValueError):
+        if job.caller in self._queues and job in self._queues[job.caller].waiting:
             self._queues[job.caller].waiting.remove(job)
 
     def _start_again(self, job: Job) -> None:

@@ -37,11 +37,11 @@ from duecast.model.causes import (
     Reliance,
     SiteDown,
 )
-from duecast.model.chunks import Chunks, span
+from duecast.model.chunks import Chunks, Run, from_runs, runs, span
 from duecast.planner.kernel import Ints
 from duecast.planner.repair.replan import GRACE_ROUNDS, crossing, find_damaged, strained
 from duecast.planner.state import Planner
-from duecast.planner.timetable.plans import Promise
+from duecast.planner.timetable.plans import LINK, ROUND, Promise
 
 MAX_LOSSES = 4
 """The most losses that are kept for one destination."""
@@ -64,7 +64,7 @@ class _Taken:
 
     def __init__(self, round_: int) -> None:
         self.first_round = self.last_round = round_
-        self.chunks: Chunks = 0
+        self.runs: list[Run] = []
 
 
 class Losses:
@@ -143,7 +143,8 @@ class Losses:
         found: Strained = {}
         for promise in self._active(find_damaged(self._planner)):
             sites = found.setdefault(promise.id, {})
-            for loss, reliance, reliant in self._trace(promise, _rows(self._strained(promise)), self._took_capacity):
+            rows = self._strained(promise).tolist()
+            for loss, reliance, reliant in self._trace(promise, rows, self._took_capacity):
                 for site in reliant:
                     sites[site] = sites.get(site) or (None if loss and isinstance(loss.failure, SiteDown) else reliance)
             yield
@@ -205,10 +206,10 @@ class Losses:
         """Chunks that the sender lacks were held up earlier on their way, and that is where the cause lies."""
         backbone, holdings = self._backbone, self._planner.holdings[promise.dataset.id]
         stuck = [
-            (link, round_, chunks)
+            [link, round_, *run]
             for link, round_, first, end in promise.plan.until(end_round).tolist()
             if (chunks := span(first, end) & ~holdings.get(backbone.heads[link], 0))
-            and (chunks := chunks & holdings.get(backbone.tails[link], 0))
+            for run in runs(chunks & holdings.get(backbone.tails[link], 0))
         ]
         if stuck:
             record, found = self._requests[promise.id], list(self._trace(promise, stuck, self._held_up))
@@ -233,26 +234,28 @@ class Losses:
     # Finding the destinations.
 
     def _blame(self, promise: Promise, bookings: Ints, culprit: Callable[[int, int], Loss | None]) -> None:
-        for loss, reliance, sites in self._trace(promise, _rows(bookings), culprit):
+        taken = [row for row in bookings.tolist() if culprit(row[LINK], row[ROUND])]
+        for loss, reliance, sites in self._trace(promise, taken, culprit):
             if loss:
                 self._add(self._requests[promise.id], sites, replace(loss, relied_on=reliance))
 
     def _trace(
-        self, promise: Promise, rows: list[tuple[int, int, Chunks]], culprit: Callable[[int, int], Loss | None]
+        self, promise: Promise, rows: list[list[int]], culprit: Callable[[int, int], Loss | None]
     ) -> Iterator[tuple[Loss | None, Reliance, set[int]]]:
-        """Groups rows of (link, round, chunks) by link and culprit, each group with the destinations that need it."""
+        """Groups bookings by link and culprit, each group with the destinations that need it."""
         if not rows:
             return
         groups: dict[tuple[int, Loss | None], _Taken] = {}
-        for link, round_, chunks in rows:
+        for link, round_, first, end in rows:
             taken = groups.setdefault((link, culprit(link, round_)), _Taken(round_))
-            taken.last_round, taken.chunks = round_, taken.chunks | chunks
+            taken.last_round = round_
+            taken.runs.append((first, end))
         routes, round_s = _Routes(self._planner, promise), self._planner.settings.round_s
         for (link, loss), taken in groups.items():
             reliance = Reliance(
                 self._backbone.ends[link], taken.first_round * round_s, (taken.last_round + 1) * round_s
             )
-            yield loss, reliance, routes.reliant_on(self._backbone.heads[link], taken.chunks)
+            yield loss, reliance, routes.reliant_on(self._backbone.heads[link], from_runs(taken.runs))
 
     def _strained(self, promise: Promise) -> Ints:
         return promise.plan.bookings[strained(self._planner, promise)]
@@ -283,10 +286,6 @@ class Losses:
         if cause != standing.cause:
             record.standings[name] = replace(standing, cause=cause)
             self._outbox.save("request", record.id, record)
-
-
-def _rows(bookings: Ints) -> list[tuple[int, int, Chunks]]:
-    return [(link, round_, span(first, end)) for link, round_, first, end in bookings.tolist()]
 
 
 def _with_loss(cause: Cause, loss: Loss) -> Cause:

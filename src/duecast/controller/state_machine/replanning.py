@@ -17,12 +17,14 @@ from duecast.planner.backfill.fetches import Backfill, backfill, claim_space
 from duecast.planner.repair.replan import (
     find_damaged,
     is_hopeless,
+    leave_reserve,
     release,
     repair,
     still_promised,
+    strained,
 )
 from duecast.planner.state import Planner
-from duecast.planner.timetable.plans import END, FIRST
+from duecast.planner.timetable.plans import END, FIRST, Promise
 from duecast.planner.timetable.table import Limit
 from duecast.planner.validation import totals_problem
 
@@ -53,7 +55,7 @@ class Replanner:
 
     @property
     def repairing(self) -> bool:
-        """Damaged promises have first claim, so newcomers should wait."""
+        """Broken promises have first claim, so newcomers should wait."""
         return self._faults_repaired < self._faults
 
     def takes_newcomers(self, now_s: float) -> bool:
@@ -69,12 +71,13 @@ class Replanner:
         self._claimed_round = None
 
     def claimed_round(self, now_s: float) -> int:
-        """While it is repairing: the first round that is too late for every damaged promise."""
+        """While it is repairing: the first round that is too late for every broken promise."""
         if self._claimed_round is None:
             self._capacity.refresh(now_s)
             planner = self._planner
             depleted = (each for each in planner.promises.values() if each.dataset.id in self._depleted)
-            curable = (each for each in (*find_damaged(planner), *depleted) if not is_hopeless(planner, each))
+            broken = (*find_damaged(planner, Limit.CAPACITY), *depleted)
+            curable = (each for each in broken if not is_hopeless(planner, each))
             self._claimed_round = max((each.end_round for each in curable), default=0)
         return self._claimed_round
 
@@ -105,7 +108,13 @@ class Replanner:
         if self._faults > 1 or not recent:
             return False
         self._capacity.refresh(planner.now_s)
-        return not find_damaged(planner)
+        return all(map(self._is_written_off, find_damaged(planner, Limit.CAPACITY)))
+
+    def _is_written_off(self, promise: Promise) -> bool:
+        """Whether all that it lacks was given up by a repair that ended. Any replan tries those again."""
+        record, names = self._requests.by_id[promise.id], self._planner.backbone.names
+        is_known = all(record.standing(names[site]).state == "will_miss" for site in promise.given_up)
+        return is_known and not strained(self._planner, promise, Limit.CAPACITY).any()
 
     def _replan(self, *, routine: bool) -> Task[None]:
         planner, began_s = self._planner, self._planner.now_s
@@ -122,16 +131,20 @@ class Replanner:
         yield from self._attribute_losses()
         damaged = yield from losses.before_repair()
         yield from release(planner, self._take_stale(damaged))
-        for _ in range(MAX_REPAIRS if find_damaged(planner) else 0):
+        broken = set(find_damaged(planner, Limit.CAPACITY))
+        in_reserve = [promise.id for promise in find_damaged(planner) if promise not in broken]
+        for _ in range(MAX_REPAIRS if broken else 0):
             repairs = Search[None](partial(_repair, faults > self._faults_repaired))
             if (yield from self._commit_steps(repairs)):
                 break
             self.note_fault()  # so that newcomers stay out of the next one's way
-        self._faults_repaired = faults  # newcomers need not wait for the warnings too
+        self._faults_repaired = faults  # newcomers need not wait for the rest
         if not self.repairing:
             self._repairing_since_s, self._depleted = math.inf, set()
-        strained = yield from losses.after_repair()
-        self._requests.warnings.review(damaged, strained, planner.now_s)
+        if in_reserve:
+            yield from self._commit_steps(Search[None](partial(_leave_reserve, in_reserve)))
+        in_danger = yield from losses.after_repair()
+        self._requests.warnings.review(damaged, in_danger, planner.now_s)
 
     def _take_stale(self, damaged: set[str]) -> set[str]:
         """The datasets to reconcile now. A plan that changes is checked, saved and replicated whole."""
@@ -183,6 +196,10 @@ class Replanner:
 
 def _repair(after_fault: bool, planner: Planner, should_stop: ShouldStop) -> Generator[None, None, None]:
     yield from repair(planner, unstoppable(should_stop), after_fault=after_fault)
+
+
+def _leave_reserve(ids: list[str], planner: Planner, should_stop: ShouldStop) -> Generator[None, None, None]:
+    yield from leave_reserve(planner, ids, unstoppable(should_stop))
 
 
 def _backfill(planner: Planner, _: ShouldStop) -> Generator[None, None, Backfill]:

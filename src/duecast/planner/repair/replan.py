@@ -1,6 +1,6 @@
 """Bringing the timetable back in line with what has really happened.
 
-`release` takes in what sites hold. `repair` then rebooks every damaged promise, taking the first of these that works:
+`release` takes in what sites hold. `repair` then rebooks every broken promise, taking the first of these that works:
 
 1. other links or rounds, within what may be booked;
 2. the reserve as well;
@@ -11,7 +11,9 @@ Only then are destinations given up, and only ones whose own bookings were hit. 
 the missing capacity for each destination that depends on it goes first, so that as few as possible are lost. Those are
 tried again in every replan, smallest promise first.
 
-Both functions yield after each promise. At every yield each plan has passed the checker for the destinations it serves.
+A promise that merely shares a link whose reserve is in use is not broken. `leave_reserve` moves those, with less effort.
+
+These functions yield after each promise. At every yield each plan has passed the checker for those it serves.
 """
 
 from collections.abc import Iterable, Iterator
@@ -33,7 +35,9 @@ GRACE_ROUNDS = 1
 """A booking whose chunks are not reported yet stands for this long after its round: they may be on their way."""
 MAX_SALVAGE_TRIES = 8
 SEARCH_WORK = 700_000
-"""The budget for one promise. All the rerouting of one repair gets as much, or five times that after a failure."""
+"""The budget for one promise. All the rerouting of one repair gets as much, or three times that after a failure."""
+RESERVE_WORK = 2 * SEARCH_WORK
+"""For all that `leave_reserve` does in one replan."""
 
 
 def release(planner: Planner, datasets: set[str]) -> Iterator[None]:
@@ -68,9 +72,9 @@ def _work_left(planner: Planner, promise: Promise, bookings: Ints) -> Ints:
 
 
 def repair(planner: Planner, budget: Budget, *, after_fault: bool) -> Iterator[None]:
-    """Repair all damaged promises. With no new fault it mostly retries what failed before, so it reroutes less."""
+    """Repair all broken promises. With no new fault it mostly retries what failed before, so it reroutes less."""
     rerouting = budget.part(SEARCH_WORK * (3 if after_fault else 1))
-    damaged = sorted(find_damaged(planner), key=lambda promise: promise.dataset.size_bytes)
+    damaged = sorted(find_damaged(planner, Limit.CAPACITY), key=lambda promise: promise.dataset.size_bytes)
     curable = [promise for promise in damaged if not is_hopeless(planner, promise)]
     for limit, reroute, via_down_sites in (
         (Limit.BOOKABLE, False, False),
@@ -97,17 +101,30 @@ def repair(planner: Planner, budget: Budget, *, after_fault: bool) -> Iterator[N
             yield from _salvage(planner, promise, budget)
 
 
-def find_damaged(planner: Planner) -> list[Promise]:
-    """The promises that lack a destination, or have bookings on links that are too full or on sites that are down."""
+def leave_reserve(planner: Planner, ids: list[str], budget: Budget) -> Iterator[None]:
+    """Move these promises back within what may be booked. Each slot starts elsewhere, as the budget may not last."""
+    budget, first = budget.part(RESERVE_WORK), planner.now_round % max(1, len(ids))
+    for id_ in ids[first:] + ids[:first]:
+        promise = planner.promises.get(id_)
+        if promise and not budget.exhausted and strained(planner, promise).any() and not is_hopeless(planner, promise):
+            repair_promise(planner, promise, promise.destinations, Limit.BOOKABLE, budget)
+            yield
+
+
+def find_damaged(planner: Planner, limit: Limit = Limit.BOOKABLE) -> list[Promise]:
+    """The promises that lack a destination, or have bookings beyond the limit or on sites that are down.
+
+    With the whole capacity as the limit, these are the broken ones: they miss unless something changes.
+    """
     timetable, graph = planner.timetable, planner.backbone.graph
-    window = timetable.window(planner.now_round, timetable.end_round, Limit.BOOKABLE)
+    window = timetable.window(planner.now_round, timetable.end_round, limit)
     too_full = overbooked_rows(window)[timetable.rows].any(axis=1)
     down = planner.backbone.mask(planner.down)
     suspect = set(np.flatnonzero(too_full | down[graph.tail] | down[graph.head]).tolist())
     damaged = dict.fromkeys(
         promise for promise in planner.promises.values() if not promise.destinations <= promise.plan.served
     )
-    damaged |= dict.fromkeys(each for each in crossing(planner, suspect) if strained(planner, each).any())
+    damaged |= dict.fromkeys(each for each in crossing(planner, suspect) if strained(planner, each, limit).any())
     return list(damaged)
 
 
