@@ -83,8 +83,6 @@ class Answers:
         self._requests, self._replanner = requests, replanner
         self._offers: defaultdict[str, OrderedDict[_OfferKey, Plan]] = defaultdict(OrderedDict)
         self._paused_until_s = -math.inf
-        self.conflicts = 0
-        """The proposals that no longer fitted when they came back."""
 
     def answer(self, ask: Ask, tenant: str) -> Task[Yes | Refusal]:
         """With a yes the planner has the promise, under the next request's id, unless it is for a quote."""
@@ -93,10 +91,12 @@ class Answers:
             claimed_round = yield from self._wait_for_repairs()
             if refusal := over_quota(ask, tenant, planner.settings.policy, self._requests.owed_bytes):
                 return refusal
-            promise = _Inquiry(planner, ask).promise
-            if claimed_round >= promise.end_round and (yield from self._outlast_repair(asked_s + LONG_REPAIR_S)):
-                continue
-            offered = self._offers[tenant].get(_offer_key(promise))
+            inquiry = _Inquiry(planner, ask)
+            if claimed_round >= inquiry.promise.end_round > planner.first_round:
+                if (yield from self._outlast_repair(asked_s + LONG_REPAIR_S)):
+                    continue
+                return inquiry.obstacle() or Refusal("no_plan_found", REPAIRING)
+            offered = self._offers[tenant].get(_offer_key(inquiry.promise))
             try:
                 answer, moves = yield from search(Search(partial(_find_plan, ask, offered, claimed_round)))
             except OutOfTime:
@@ -107,7 +107,6 @@ class Answers:
                 return answer
             if (yield from self._wait_for_repairs()) <= claimed_round and self._commit(ask, tenant, answer, moves):
                 return answer
-            self.conflicts += 1
         return OUT_OF_TIME
 
     @contextmanager

@@ -28,8 +28,9 @@ from duecast.planner.timetable.plans import END, FIRST, Promise
 from duecast.planner.timetable.table import Limit
 from duecast.planner.validation import totals_problem
 
-LONG_REPAIR_S = 4.0
-"""A newcomer cannot wait for a repair that has taken this long. It gets the rounds that the repair cannot use."""
+LONG_REPAIR_S = 3.0
+"""A newcomer cannot wait for a repair that has taken this long. It gets the rounds that the repair cannot use.
+Two such waits, with a failover between them, must leave time for an answer."""
 LARGE_PLAN, WORTH_RELEASING = 2000, 0.03
 """A plan of so many bookings keeps those that were done early, until they come to this share of it."""
 MAX_REPAIRS = 4
