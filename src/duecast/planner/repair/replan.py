@@ -11,7 +11,7 @@ Only then are destinations given up, and only ones whose own bookings were hit. 
 the missing capacity for each destination that depends on it goes first, so that as few as possible are lost. Those are
 tried again in every replan, smallest promise first.
 
-A promise that merely shares a link whose reserve is in use is not broken. `leave_reserve` moves those, with less effort.
+A promise that only shares a link whose reserve is in use is not broken. `leave_reserve` moves those, with less effort.
 
 These functions yield after each promise. At every yield each plan has passed the checker for those it serves.
 """
