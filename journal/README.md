@@ -2,7 +2,7 @@
 
 One file for each key decision: the problem and how we knew, the options with their numbers, the choice, and the wrong
 guesses. Most figures were taken on one 32-core machine that other work kept busy; each entry says where it matters.
-The *referee* is a checker of histories that was written independently of Duecast, and is not in this repository.
+The *referee* is a checker of histories that was written independently of Duecast, and is kept unchanged as `bench/referee.py`.
 
 ## The first version
 
@@ -23,6 +23,8 @@ Simulated, seed 1, in on-time destination-PB:
 
 | | |
 |---|---|
+| [plain-planner.md](plain-planner.md) | What each mechanism was worth on whole runs, what was deleted, and one budget for each search |
+| [urgent-share.md](urgent-share.md) | Keeping room for urgent copies: a fixed share, a learned one, and repacking |
 | [hops.md](hops.md) | How the plan accounts for the time a hop takes: rounds within a slot |
 | [bookings.md](bookings.md) | What a plan is made of |
 | [trees.md](trees.md) | Steiner trees by dual ascent, against the known optima |
@@ -49,6 +51,8 @@ Simulated, seed 1, in on-time destination-PB:
 | [controller-clock.md](controller-clock.md) | Whose clock a promise is on |
 | [ledger-log.md](ledger-log.md) | A fenced log in etcd |
 | [ledger-members.md](ledger-members.md) | Running etcd so that an old disk cannot vote |
+| [ledger-healing.md](ledger-healing.md) | A ledger that heals after one machine is gone and another reboots |
+| [misuse.md](misuse.md) | What one caller, or one edit of the cluster file, may cost everyone else |
 
 ## The movers
 

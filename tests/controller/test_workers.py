@@ -1,19 +1,26 @@
 """Real planning workers that are killed, frozen and flooded."""
 
 import asyncio
-import os
 import signal
 import time
-from contextlib import suppress
 from functools import partial
+from pathlib import Path
+from types import SimpleNamespace
+from typing import Any
 
+import msgspec
 import pytest
 
+from checks.outside.workers import signal_all
 from duecast.controller import timing
+from duecast.controller.api.operations import OPERATIONS
 from duecast.controller.errors import Busy, Failed
+from duecast.controller.planning import pool
 from duecast.controller.state_machine import Core
 from duecast.controller.state_machine.tasks import Search, ShouldStop, Task, search
-from duecast.model.api import RequestView, Submission
+from duecast.model.api import CapacityAnswer, CapacityChange, RequestView, Submission
+from duecast.model.errors import Conflict
+from duecast.model.settings import Policy
 from duecast.planner.state import Planner
 from tests.controller.shell import Shell, shell_around
 from tests.controller.state_machine.stage import CALLER, Stage
@@ -27,10 +34,8 @@ async def submit(shell: Shell, chunks: int = 10) -> RequestView:
     )
 
 
-def signal_all(pids: list[int], number: signal.Signals) -> None:
-    for pid in pids:
-        with suppress(ProcessLookupError):
-            os.kill(pid, number)
+def parent_of(pid: int) -> int:
+    return int(Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[1])
 
 
 def take(duration_s: float, _: Planner, should_stop: ShouldStop) -> None:
@@ -83,6 +88,46 @@ async def test_with_every_worker_frozen_the_deadline_still_brings_an_answer(monk
         assert not stage.timetable()
 
 
+async def test_a_frozen_worker_does_not_count_against_its_caller() -> None:
+    async with shell_around(Stage("a-b"), workers=2) as shell:
+        for frozen in shell.pool.pids:  # one of the two is the next to be given a search
+            signal_all([frozen], signal.SIGSTOP)
+            try:
+                assert all(view.promised for view in await asyncio.gather(submit(shell), submit(shell)))
+            finally:
+                signal_all([frozen], signal.SIGCONT)
+            await asyncio.sleep(0.2)
+
+
+async def test_workers_outlive_their_fork_server() -> None:
+    async with shell_around(Stage("a-b"), workers=2) as shell:
+        first = shell.pool.pids
+        signal_all([parent_of(first[0])], signal.SIGKILL)
+        await asyncio.sleep(0.3)
+        assert shell.pool.pids == first
+        assert (await submit(shell)).promised
+
+
+async def test_a_frozen_fork_server_is_replaced(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(pool, "HUNG_S", 2.0)
+    async with shell_around(Stage("a-b"), workers=2) as shell:
+        first = shell.pool.pids
+        signal_all([parent_of(first[0])], signal.SIGSTOP)
+        signal_all(first, signal.SIGKILL)
+        async with asyncio.timeout(60):
+            while not set(shell.pool.pids) - set(first):
+                await asyncio.sleep(0.05)
+        assert (await submit(shell)).promised
+
+
+async def test_searches_that_run_at_once_do_not_exceed_the_limit_on_active_requests() -> None:
+    stage = Stage("a-b", policy=Policy(max_active=2))
+    async with shell_around(stage, workers=2) as shell:
+        answers = await asyncio.gather(*(submit(shell) for _ in range(6)), return_exceptions=True)
+        assert len(stage.core.planner.promises) == 2
+        assert sum(isinstance(answer, Conflict) for answer in answers) == 4
+
+
 async def test_a_flood_is_turned_away_and_leaves_a_worker_for_others() -> None:
     async with shell_around(Stage("a-b"), workers=2) as shell:
         await shell.scheduler.ask("flooder", partial(searching, 2.0))
@@ -102,3 +147,27 @@ async def test_a_bug_in_a_search_fails_that_call_alone() -> None:
         with pytest.raises(Failed, match="TypeError"):
             await shell.scheduler.ask("user", lambda _core, _now_s: search(Search(divmod)))
         assert (await submit(shell)).promised
+
+
+async def test_a_dry_run_of_draining_a_site_is_made_by_a_worker_while_others_are_answered() -> None:
+    stage = Stage("a-r r-b a-s s-t t-b")
+    views = [stage.promise("a", "b", 1, 2000) for _ in range(200)]
+    crossing, before = {view.id for view in views if "a-r" in stage.links(view)}, stage.timetable()
+    handlers: dict[str, Any] = {each.name: each.handle for each in OPERATIONS}
+
+    def call(given: object) -> SimpleNamespace:
+        return SimpleNamespace(token=CALLER, caller=CALLER, path={}, given=given, key=None, same_as=None)
+
+    async with asyncio.timeout(120), shell_around(stage, workers=1) as shell:
+        signal_all(pids := shell.pool.pids, signal.SIGSTOP)
+        try:
+            draining = asyncio.create_task(handlers["declare"](shell, call(CapacityChange("r", None, 0, dry_run=True))))
+            for _ in range(20):
+                assert await handlers["status"](shell, call(None))
+            assert not draining.done(), "the leader searched by itself"
+        finally:
+            signal_all(pids, signal.SIGCONT)
+        answer = msgspec.json.decode(await draining, type=CapacityAnswer)
+    assert len(crossing) > 100
+    assert (answer.applied, set(answer.moved), answer.hurt) == (False, crossing, ())
+    assert stage.timetable() == before

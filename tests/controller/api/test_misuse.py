@@ -3,6 +3,7 @@
 import asyncio
 import gzip
 import itertools
+import socket
 import ssl
 import time
 import zlib
@@ -68,6 +69,7 @@ def test_publishing_another_tenants_content_again_changes_nothing_for_that_tenan
     lab.layout.replica("c", new).rename(copy)
     assert other.publish("c", copy, "model") == new
     assert (lab.client.dataset("model").source, other.dataset("model").source) == ("a", "c")
+    assert lab.client.wait(lab.client.submit(ask("model")), timeout_s=60).dataset == new
 
 
 def test_a_name_that_is_also_the_start_of_an_id_is_not_guessed_at(lab: Lab) -> None:
@@ -122,15 +124,18 @@ async def attack(attacker: Callable[[], Awaitable[None]], connections: int) -> A
 
 
 async def send_for_ever(address: str, context: ssl.SSLContext, head: bytes, part: bytes) -> None:
-    _, writer = await asyncio.open_connection(*split_address(address), ssl=context)
-    try:
-        writer.write(head)
-        while not writer.is_closing():
-            writer.write(part)
-            await writer.drain()
+    """On a plain socket, since asyncio's transport may not close its own before the test ends."""
+
+    def connect() -> ssl.SSLSocket:
+        return context.wrap_socket(socket.create_connection(split_address(address)), server_hostname="anyone")
+
+    with await asyncio.to_thread(connect) as talker, suppress(OSError):
+        talker.sendall(head)
+        talker.setblocking(False)
+        while True:
+            with suppress(ssl.SSLWantWriteError):  # the next try goes on with the same part
+                talker.send(part)
             await asyncio.sleep(0.01)
-    finally:
-        tls.abort(writer.transport)
 
 
 async def cpu_share_while_others_are_served(lab: Lab, daemon: str, name: str) -> float:

@@ -215,6 +215,16 @@ def test_a_removed_original_does_not_count_as_reported_until_it_is_back() -> Non
     assert stage.core.has_reported("a", dataset.id)
 
 
+def test_a_replica_that_is_being_removed_completes_no_later_request() -> None:
+    stage = Stage("a-b")
+    dataset = stage.promise("a", "b", 10, 120).dataset
+    stage.verify("b", dataset, dataset.whole, landed=True)
+    stage.core.remove_replica(dataset.id, "b", CALLER, stage.now_s)
+    view = stage.submit(dataset, "b", 120)
+    stage.wait(1)
+    assert (stage.states(view), stage.links(view)) == ({"b": "on_track"}, {"a-b"})
+
+
 @pytest.mark.parametrize("intact", [True, False])
 def test_an_old_replica_completes_nothing_until_its_mover_has_looked_at_it(intact: bool) -> None:
     stage = Stage("a-b")
@@ -246,6 +256,23 @@ def test_a_busy_site_hears_of_a_distant_promise_soon_and_of_a_near_one_at_once()
     assert len(stage.orders["b"].duties) == 1000
     stage.promise("a", "b", 1, 120)
     assert len(stage.orders["b"].duties) == 1002
+
+
+def test_a_busy_site_is_not_sent_all_its_orders_for_each_completion_but_hears_of_a_cancellation_soon() -> None:
+    stage = Stage("a-b")
+    *_, done, cancelled = [stage.promise("a", "b", 1, 40_000) for _ in range(1000)]
+    stage.wait(6)
+    stage.promise("a", "b", 1, 120)
+    before = stage.orders["b"]
+    landed = {done.dataset.id: Holding(((0, 1),), True, checked_for=(done.id,))}
+    assert stage.core.report(Inventory("b", "", stage.core._sites[1].number + 1, False, landed, 10**12), stage.now_s)
+    stage.now_s += 2
+    stage.commit()
+    assert stage.view(done).state == "complete"
+    assert stage.orders["b"] is before
+    stage.core.cancel(cancelled.id, CALLER, stage.now_s)
+    stage.commit()
+    assert len(stage.orders["b"].duties) == 999
 
 
 @pytest.mark.parametrize(("within_s", "ordered"), [(120, {"a", "b", "c"}), (4000, set())])

@@ -1,11 +1,15 @@
 """What is kept of requests, events and datasets is bounded, and one caller's flood costs no other anything."""
 
+from unittest.mock import patch
+
 import pytest
 
 from duecast.controller.state_machine import records, requests
+from duecast.controller.state_machine.order_book import OrderBook
 from duecast.model.api import Caller, Submission
 from duecast.model.errors import Conflict, NotFound, Unavailable
 from duecast.model.orders import Holding, Inventory
+from duecast.model.protocol import RECOVERY_KEY
 from duecast.model.settings import Policy
 from tests.controller.state_machine.stage import CALLER, Stage
 
@@ -59,6 +63,32 @@ def test_a_tenant_may_have_only_so_many_active_requests_and_datasets() -> None:
     assert stage.submit(view.dataset, "b", 400, FLOODER).promised
     stage.core.cancel(view.id, CALLER, stage.now_s)
     assert stage.submit(view.dataset, "b", 400).promised
+
+
+def test_publishes_that_were_hashed_at_once_do_not_exceed_the_limit_on_datasets() -> None:
+    stage = Stage("a-b", policy=Policy(max_datasets=1))
+    first = stage.publish("a", 1)
+    with pytest.raises(Conflict, match="max_datasets"):
+        stage.publish("a", 1)
+    assert [view.dataset for view in stage.core.datasets()] == [first]
+
+
+def test_many_requests_for_one_dataset_are_bounded_and_share_the_making_of_a_duty() -> None:
+    stage = Stage("a-b")
+    dataset = stage.publish("a", 1)
+    submission = Submission(dataset=dataset.id, destinations=("b",), within_s=400)
+    for number in range(1000):
+        assert stage.core.submit(submission, f"key-{number}", FLOODER, stage.now_s).promised
+    with pytest.raises(Conflict, match="1000 active requests for"):
+        stage.submit(dataset, "b", 400, FLOODER)
+    assert stage.submit(dataset, "b", 400).promised
+    with patch.object(OrderBook, "assign", autospec=True, side_effect=OrderBook.assign) as assign:
+        stage.fail_over()
+        stage.wait(10)
+        stage.held["b"][dataset.id] = stage.held["a"][dataset.id]
+        stage.wait(1)
+    assert not stage.core.planner.promises
+    assert assign.call_count < 10
 
 
 def remove_original(stage: Stage, dataset: str) -> None:
@@ -115,3 +145,14 @@ def test_a_full_inventory_in_pages_loses_only_what_no_page_lists() -> None:
     stage.wait(1)
     with pytest.raises(NotFound):
         stage.core.dataset(gone.id)
+
+
+def test_after_a_forced_recovery_no_event_number_or_request_id_is_used_again() -> None:
+    stage = Stage("a-b")
+    dataset = stage.publish("a", 1)
+    stage.commit()
+    backup, forgotten, told = dict(stage.saved), stage.submit(dataset, "b", 400), len(stage.events)
+    stage.saved = backup | {RECOVERY_KEY: b"%d" % (stage.now_s * 1000)}
+    stage.fail_over()
+    assert int(stage.submit(dataset, "b", 400).id[1:]) > int(forgotten.id[1:]) + 1000
+    assert stage.events[told].number > stage.events[told - 1].number

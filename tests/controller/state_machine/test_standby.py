@@ -2,6 +2,7 @@
 
 from collections import Counter
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
@@ -127,7 +128,7 @@ def test_bookings_come_within_reach_of_its_orders_while_it_follows() -> None:
     stage.now_s += 330
     follower.core.lead(10**6, stage.now_s)
     follower.hear_sites(standby=False)
-    (pull,) = follower.core.drain(stage.now_s + 1).orders["b"].pulls
+    (pull,) = follower.core.drain(stage.now_s + 2).orders["b"].pulls
     assert {fetch.dataset for fetch in pull.fetches if fetch.booked} == {view.dataset.id}
 
 
@@ -154,3 +155,11 @@ def test_newcomers_wait_for_the_first_replan_only_if_promises_may_be_damaged(tro
     follower.hear_sites(standby=False)
     assert follower.core.replan_task(stage.now_s)
     assert follower.core.takes_newcomers(stage.now_s) == (trouble is None)
+
+
+def test_an_event_that_a_leader_of_an_earlier_version_rewrites_is_not_listed_twice() -> None:
+    stage = Stage("a-b")
+    stage.promise("a", "b", 10, 400)
+    core, rewritten = Follower(stage).core, replace(stage.events[-1], kind="refused")
+    core.apply({f"event/{rewritten.number:012}": msgspec.msgpack.encode(rewritten)})
+    assert core.events(0, 100) == [*stage.events[:-1], rewritten]

@@ -45,7 +45,7 @@ WATCH_S = 0.1
 SILENT_S = 5 * protocol.PROGRESS_S
 """A search whose worker has said nothing for this long is given to a second worker as well."""
 HUNG_S = 15.0
-"""A worker that has said nothing for this long in a search is killed."""
+"""A worker that has said nothing for this long in a search is killed. So is a fork server that has not forked."""
 MAX_BACKLOG_BYTES = 256 << 20
 """A worker that leaves this much unread is killed. Its successor gets a snapshot instead."""
 MAX_DEATHS = 3
@@ -88,6 +88,10 @@ class _Worker:
     """What it is searching for. Unless it is among the job's workers, nobody wants the result any more."""
     began_s: float = 0.0
     heard_s: float = 0.0
+    silent: bool = False
+    """Its search is open to another worker, and it does not count as one of its caller's."""
+    searched_s: float = 0.0
+    """By its own clock. Ours would count a pause of this thread too, and make an honest caller look like a flood."""
 
     def flush(self) -> None:
         if self.updates and not self.writer.is_closing():
@@ -102,11 +106,20 @@ class _Worker:
 
 
 @dataclass
+class _ForkServer:
+    connection: socket.socket
+    has_forked: bool = False
+    """Until it has, it may be compiling, which takes minutes."""
+    hangs: asyncio.Event = field(default_factory=asyncio.Event)
+
+
+@dataclass
 class _Queue:
     """One caller's searches."""
 
     waiting: deque[Job] = field(default_factory=deque)
     running: int = 0
+    """The workers that search for this caller, other than silent ones."""
     usual_s: float = 0.0
     """A moving average of the time that its searches take."""
 
@@ -117,6 +130,7 @@ class Pool:
         self._feed: Feed | None = None
         self.started = asyncio.Event()
         """The fork server has loaded the planner, so workers can be had at once."""
+        self._fork_server: _ForkServer | None = None
         self._followed = asyncio.Event()
         self._workers: list[_Worker] = []
         self._idle: list[_Worker] = []
@@ -135,6 +149,11 @@ class Pool:
     def warm(self) -> bool:
         """Whether most workers could run a search."""
         return 2 * len(self.pids) > self._size
+
+    @property
+    def is_empty(self) -> bool:
+        """Whether it has no worker at all, not even one that is still loading."""
+        return not self._workers
 
     @property
     def waiting(self) -> int:
@@ -159,13 +178,21 @@ class Pool:
 
     def cancel(self, job: Job) -> None:
         """Nothing more is delivered for it."""
-        with suppress(KeyError, ValueError):
-            self._queues[job.caller].waiting.remove(job)
+        self._stop_waiting(job)
         for worker in job.workers if job.deadline_s == math.inf else ():
             worker.kill()
         job.workers = []
 
     # Who goes next.
+
+    def _stop_waiting(self, job: Job) -> None:
+        if job.caller in self._queues and job in self._queues[job.caller].waiting:
+            self._queues[job.caller].waiting.remove(job)
+
+    def _start_again(self, job: Job) -> None:
+        self._stop_waiting(job)
+        job.again = True
+        self.start(job)
 
     def _dispatch(self) -> None:
         while self._idle and (caller := self._next_caller()):
@@ -187,7 +214,7 @@ class Pool:
 
     def _assign(self, job: Job, worker: _Worker) -> None:
         worker.job, worker.began_s = job, time.monotonic()
-        worker.heard_s = worker.began_s
+        worker.heard_s, worker.searched_s = worker.began_s, 0.0
         job.workers.append(worker)
         job.begun = True
         self._queues[job.caller].running += 1
@@ -209,9 +236,14 @@ class Pool:
     def _hear(self, worker: _Worker, message: object) -> None:
         job, worker.heard_s = worker.job, time.monotonic()
         assert job, "a worker speaks only of its search"
+        if isinstance(message, protocol.Progress):
+            worker.searched_s = message.searched_s
         wanted = worker in job.workers
+        if wanted and worker.silent:
+            self._stop_waiting(job)
         if wanted:
             job.workers = [worker]
+        self._set_silent(worker, silent=False)
         if isinstance(message, Found | protocol.Crashed):
             self._release(worker)
         if isinstance(message, protocol.Crashed):
@@ -223,9 +255,15 @@ class Pool:
         if wanted and not isinstance(message, protocol.Progress):
             job.deliver(message)
 
+    def _set_silent(self, worker: _Worker, *, silent: bool) -> None:
+        assert worker.job
+        self._queues[worker.job.caller].running += worker.silent - silent
+        worker.silent = silent
+
     def _release(self, worker: _Worker) -> None:
         if job := worker.job:
-            queue, took_s = self._queues[job.caller], time.monotonic() - worker.began_s
+            self._set_silent(worker, silent=False)
+            queue, took_s = self._queues[job.caller], worker.searched_s
             self._metrics.searched(took_s)
             queue.running, queue.usual_s = queue.running - 1, queue.usual_s + (took_s - queue.usual_s) / 8
             job.workers, worker.job = [each for each in job.workers if each is not worker], None
@@ -235,59 +273,68 @@ class Pool:
         self._workers.remove(worker)
         with suppress(ValueError):
             self._idle.remove(worker)
-        orphan = worker.job if worker.job and worker.job.workers == [worker] else None
+        orphan = worker.job if _is_last_hope(worker) else None
         self._release(worker)
         if orphan:
             log.warning("planning worker %d ended in the middle of a search", worker.pid)
             orphan.deaths += 1
             if orphan.deaths < MAX_DEATHS or orphan.caller is REPLAN:
-                orphan.again = True
-                self.start(orphan)
+                self._start_again(orphan)
             else:
+                self.cancel(orphan)
                 orphan.deliver(Busy("the planning workers keep ending"))
 
     # The processes.
 
     async def run(self) -> None:
         """Keeps the workers running until it is cancelled."""
+        keepers = (self._keep_worker() for _ in range(self._size))
+        await first_to_end(self._keep_fork_server(), self._watch(), self._load(), *keepers)
+
+    async def _keep_fork_server(self) -> None:
+        """The workers outlive it, since its successor takes seconds to load the planner."""
         while True:
             ours, theirs = socket.socketpair()
             with ours:
                 with theirs:
                     command = "-m", protocol.__name__, str(theirs.fileno())
-                    server = await asyncio.create_subprocess_exec(sys.executable, *command, pass_fds=[theirs.fileno()])
+                    process = await asyncio.create_subprocess_exec(sys.executable, *command, pass_fds=[theirs.fileno()])
+                self._fork_server = server = _ForkServer(ours)
                 try:
-                    keepers = (self._keep(ours) for _ in range(self._size))
-                    await first_to_end(server.wait(), self._watch(), self._load(), *keepers)
+                    await first_to_end(process.wait(), server.hangs.wait())
                 finally:
+                    self._fork_server = None
                     with suppress(ProcessLookupError):
-                        server.kill()
-                    await server.wait()
-            log.warning("the planning workers' fork server ended, and is started again")
+                        process.kill()
+                    await process.wait()
+            log.warning("the planning workers' fork server ended or hangs, and is started again")
             await asyncio.sleep(RESPAWN_S)
 
-    async def _keep(self, fork_server: socket.socket) -> None:
-        """Keeps one worker running."""
+    async def _keep_worker(self) -> None:
         while True:
-            ours, theirs = socket.socketpair()
-            with theirs, suppress(ConnectionError):
-                socket.send_fds(fork_server, [b"+"], [theirs.fileno()])
-            reader, writer = await asyncio.open_unix_connection(sock=ours, limit=1 << 20)
             began_s = time.monotonic()
-            try:
-                with suppress(ConnectionError, asyncio.IncompleteReadError):
-                    await self._serve(reader, writer)
-            finally:
-                writer.transport.abort()
+            if server := self._fork_server:
+                ours, theirs = socket.socketpair()
+                with theirs, suppress(ConnectionError):
+                    socket.send_fds(server.connection, [b"+"], [theirs.fileno()])
+                reader, writer = await asyncio.open_unix_connection(sock=ours, limit=1 << 20)
+                try:
+                    with suppress(ConnectionError, asyncio.IncompleteReadError):
+                        await self._serve(server, reader, writer)
+                except TimeoutError:
+                    server.hangs.set()
+                finally:
+                    writer.transport.abort()
             await asyncio.sleep(began_s + RESPAWN_S - time.monotonic())
 
-    async def _serve(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+    async def _serve(self, server: _ForkServer, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         async def receive() -> object:
             (size,) = protocol.LENGTH.unpack(await reader.readexactly(protocol.LENGTH.size))
             return pickle.loads(await reader.readexactly(size))
 
-        ready = await receive()
+        ready = await asyncio.wait_for(receive(), HUNG_S if server.has_forked else None)
         assert isinstance(ready, protocol.Ready)
+        server.has_forked = True
         self.started.set()
         await self._followed.wait()
         self._workers.append(worker := _Worker(ready.pid, writer))
@@ -343,5 +390,14 @@ class Pool:
         if silent_s > HUNG_S or worker.writer.transport.get_write_buffer_size() > MAX_BACKLOG_BYTES:
             log.warning("planning worker %d hangs, and is replaced", worker.pid)
             worker.kill()
-        elif worker.job and silent_s > SILENT_S and worker.job.workers[-1:] == [worker] and self._idle:
-            self._assign(worker.job, self._idle.pop())
+        elif worker.job and silent_s > SILENT_S and not worker.silent:
+            self._set_silent(worker, silent=True)
+            if _is_last_hope(worker):
+                self._start_again(worker.job)
+            self._dispatch()
+
+
+def _is_last_hope(worker: _Worker) -> bool:
+    """Whether its search is still wanted, and every other worker that has it is silent."""
+    workers = worker.job.workers if worker.job else []
+    return worker in workers and all(each.silent for each in workers if each is not worker)

@@ -8,7 +8,7 @@ the second. A refusal needs no such care: it was true at a moment between the qu
 import math
 from collections import OrderedDict, defaultdict
 from collections.abc import Iterator, Mapping
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from dataclasses import replace
 from functools import partial
 from typing import NamedTuple
@@ -16,7 +16,7 @@ from typing import NamedTuple
 import msgspec
 
 from duecast.controller.state_machine.capacity import Capacity
-from duecast.controller.state_machine.replanning import Replanner
+from duecast.controller.state_machine.replanning import LONG_REPAIR_S, Replanner
 from duecast.controller.state_machine.requests import Requests
 from duecast.controller.state_machine.shortages import lacks_space, lacks_time
 from duecast.controller.state_machine.sites import Sites
@@ -24,16 +24,17 @@ from duecast.controller.state_machine.tasks import WAIT, OutOfTime, Search, Shou
 from duecast.controller.state_machine.terms import end_round_for, promised_s_for
 from duecast.model.api import Claim, Offer, Proof, Refusal
 from duecast.model.dataset import Dataset
+from duecast.model.errors import Unavailable
 from duecast.model.settings import Policy
 from duecast.model.units import as_datetime, format_size, format_time
 from duecast.planner.admission.cuts import Cut, CutProof, must_cross_bytes
 from duecast.planner.admission.decide import Verdict, admit, asap, delayed, offer_fewer, offer_later
-from duecast.planner.admission.policies import note_request, objection
+from duecast.planner.admission.policies import objection
 from duecast.planner.admission.rebook import rebook
 from duecast.planner.budget import Budget
 from duecast.planner.state import Planner, Proposal
 from duecast.planner.timetable.plans import NO_PLAN, Plan, Promise
-from duecast.planner.timetable.table import Limit
+from duecast.planner.timetable.table import Limit, overbooked
 
 MAX_OFFERS = 256
 """For each tenant. They are remembered with their plans, since a search need not find the same plan twice."""
@@ -82,19 +83,20 @@ class Answers:
         self._requests, self._replanner = requests, replanner
         self._offers: defaultdict[str, OrderedDict[_OfferKey, Plan]] = defaultdict(OrderedDict)
         self._paused_until_s = -math.inf
-        self.conflicts = 0
-        """The proposals that no longer fitted when they came back."""
 
     def answer(self, ask: Ask, tenant: str) -> Task[Yes | Refusal]:
         """With a yes the planner has the promise, under the next request's id, unless it is for a quote."""
-        planner = self._planner
-        if planner.settings.policy.learned_share and ask.source is None:
-            note_request(planner, _Inquiry(planner, ask).promise)
+        planner, asked_s = self._planner, self._planner.now_s
         for _ in range(MAX_SEARCHES):
             claimed_round = yield from self._wait_for_repairs()
             if refusal := over_quota(ask, tenant, planner.settings.policy, self._requests.owed_bytes):
                 return refusal
-            offered = self._offers[tenant].get(_offer_key(_Inquiry(planner, ask).promise))
+            inquiry = _Inquiry(planner, ask)
+            if claimed_round >= inquiry.promise.end_round > planner.first_round:
+                if (yield from self._outlast_repair(asked_s + LONG_REPAIR_S)):
+                    continue
+                return inquiry.obstacle() or Refusal("no_plan_found", REPAIRING)
+            offered = self._offers[tenant].get(_offer_key(inquiry.promise))
             try:
                 answer, moves = yield from search(Search(partial(_find_plan, ask, offered, claimed_round)))
             except OutOfTime:
@@ -105,7 +107,6 @@ class Answers:
                 return answer
             if (yield from self._wait_for_repairs()) <= claimed_round and self._commit(ask, tenant, answer, moves):
                 return answer
-            self.conflicts += 1
         return OUT_OF_TIME
 
     @contextmanager
@@ -123,8 +124,16 @@ class Answers:
             yield WAIT
         return self._replanner.claimed_round(self._planner.now_s) if self._replanner.repairing else 0
 
+    def _outlast_repair(self, until_s: float) -> Task[bool]:
+        """For a request that a long repair leaves no rounds for. Returns whether the repair has ended by then."""
+        with suppress(Unavailable):  # the call cannot wait
+            while self._replanner.repairing and self._planner.now_s < until_s:
+                yield WAIT
+        return not self._replanner.repairing
+
     def _commit(self, ask: Ask, tenant: str, yes: Yes, moves: Proposal) -> bool:
         """Makes the promise, if all that its search took for granted is still so."""
+        self._requests.check_room(tenant, ask.dataset)
         planner, promise, plan = self._planner, yes.promise, yes.promise.plan
         promise.id, promise.plan = self._requests.next_id(), NO_PLAN
         if _Inquiry(planner, ask).obstacle() or over_quota(
@@ -138,12 +147,12 @@ class Answers:
             with planner.draft() as draft:
                 planner.set_plan(promise, plan)
                 draft.kept = (
-                    (as_found or rebook(planner, promise, plan))
+                    (bool(moves) or not _collides(planner, promise) if as_found else rebook(planner, promise, plan))
                     and planner.propose(draft, moves, Limit.BOOKABLE)
                     and not objection(planner, promise)
                 )
             if draft.kept:
-                planner.promises[promise.id], promise.reviewed_round = promise, planner.now_round
+                planner.register(promise)
                 return True
         return False
 
@@ -194,6 +203,12 @@ class Answers:
             needed_bytes=cut.needed_bytes,
             claims=tuple(claims),
         )
+
+
+def _collides(planner: Planner, promise: Promise) -> bool:
+    """A quick look that spares the checker most lost races. What it shares with another request may stay overbooked."""
+    window = planner.window(promise.end_round)
+    return not planner.siblings(promise) and bool(overbooked(window, promise.plan.bookings).any())
 
 
 def _find_plan(ask: Ask, offered: Plan | None, claimed_round: int, planner: Planner, stop: ShouldStop) -> Yes | _No:

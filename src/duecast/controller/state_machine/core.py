@@ -152,9 +152,8 @@ class Core:
             if record.body not in (digest, body):
                 raise Conflict(f"Idempotency-Key: {key!r} was used for {record.id}, which asked for something else")
             return (yield from self._answer_again(record))
-        if self._requests.active_count[caller.tenant] >= (limit := self.planner.settings.policy.max_active):
-            raise Conflict(f"tenant {caller.tenant} has {limit} active requests; wait, or raise policy.max_active")
         published = self._catalogue.find(submission.dataset, caller.tenant)
+        self._requests.check_room(caller.tenant, published.dataset)
         source = published.publication(caller.tenant).source
         self._catalogue.check_reported(published, source)
         dataset, names = published.dataset, destinations_in(submission, source, self._topology)
@@ -298,7 +297,7 @@ class Core:
         for dataset in sorted(removals := removals - self._sites[site].removals):
             self._catalogue.forget_if_gone(dataset)
         if is_first and not (was_down or removals):
-            self._orders.renew_in_turn(site, now_s)
+            self._orders.renew_after_takeover(site)
         elif is_first or inventory.full or removals:
             self._orders.renew(site, at_once=True)
         elif inventory.troubles:
@@ -353,6 +352,7 @@ class Core:
         for promise in self.planner.changed:
             self._requests.publish_plan(promise)
         self.planner.changed.clear()
+        self._requests.assign_duties()
         self._pairs.update(now_s)
         issued = self._orders.issue(now_s)
         marked, orders = self._unacknowledged.mark(issued), self._pairs.derive(issued)

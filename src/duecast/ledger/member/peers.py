@@ -5,7 +5,9 @@ same path with the end of its log. One question thus tells whether a member is r
 """
 
 import asyncio
+import errno
 import socket
+from base64 import b64decode
 from collections.abc import AsyncIterator, Callable
 from contextlib import asynccontextmanager, suppress
 from http import HTTPStatus
@@ -47,6 +49,8 @@ class Peers:
         self._names = {url(entry.peer_address): entry.name for entry in cluster.file.ledger.members}
         self._keys = Keys(cluster.file.ledger.prefix)
         self._absent: set[str] = set()
+        self.refusing: set[str] = set()
+        """The members whose machines answered the last question by refusing the connection."""
         self._probes: dict[str, asyncio.Task[Waiting | Running | None]] = {}
 
     async def __aenter__(self) -> Self:
@@ -95,6 +99,10 @@ class Peers:
         self._absent |= {name for name, state in states.items() if state is None and name != self.own.name}
         return {entry.name: states.get(entry.name) for entry in members}
 
+    async def still_refuses(self, name: str) -> bool:
+        await self._state(member_entry(self._cluster, name))
+        return name in self.refusing
+
     async def have_quorum(self, survey: Survey) -> bool:
         return majority_runs(survey) and await self.can_write(through_own=False)
 
@@ -117,8 +125,8 @@ class Peers:
     async def let_controllers_in(self) -> None:
         """After a recovery. A controller that led before it must first have seen its lease run out."""
         key, own = self._keys.leader, self.own.address
-        (found,) = Outcome(await self._etcd.ask(own, "kv/txn", {"success": [get(key)]}, _ANSWER_S)).ranges
-        if (claim := found.get(key, b"")).startswith(SHUT):
+        claim = _value(await self._etcd.ask(own, "kv/range", get(key)["request_range"], _ANSWER_S))
+        if claim and claim.startswith(SHUT):
             for lease in (leases := (await self._etcd.ask(own, "lease/leases")).get("leases", ())):
                 await self._etcd.ask(own, "lease/revoke", lease, _ANSWER_S)
             await asyncio.sleep(LEASE_S if leases else 0)
@@ -185,11 +193,11 @@ class Peers:
 
         Any member lists them as it has applied them, so the list must come from the one that answered the read.
         """
-        read = await self._etcd.call("kv/txn", {"success": [get(self._keys.removing)]})
+        read = await self._etcd.call("kv/range", get(self._keys.removing)["request_range"])
         listed = await self._etcd.call("cluster/member/list", {})
         if listed["header"]["member_id"] != read["header"]["member_id"]:
             raise Unavailable("the members could not be listed by one that is known to be up to date")
-        return Outcome(read).ranges[0].get(self._keys.removing), list(listed["members"])
+        return _value(read), list(listed["members"])
 
     def _is_own(self, member: Json) -> bool:
         return member.get("name") == self.own.name or url(self.own.peer_address) in member["peerURLs"]
@@ -205,13 +213,21 @@ class Peers:
                 ) as response,
             ):
                 body = await response.read()
+            self.refusing.discard(entry.name)
             if not response.ok:
                 return msgspec.json.decode(body, type=Waiting)
             members = msgspec.json.decode(body, type=list[_Member])
-        except (aiohttp.ClientError, OSError, msgspec.DecodeError):
+        except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:
+            is_refused = isinstance(error, OSError) and error.errno == errno.ECONNREFUSED
+            (self.refusing.add if is_refused else self.refusing.discard)(entry.name)
             return None
         listed = [Listed(one.id, one.peer_urls[0], not one.learner, bool(one.client_urls)) for one in members]
         return Running({self._names.get(one.peer_url, str(one.member_id)): one for one in listed}) if listed else None
+
+
+def _value(reply: Json) -> bytes | None:
+    """Of the one key that was read."""
+    return next((b64decode(pair["value"]) for pair in reply.get("kvs", ())), None)
 
 
 async def _listen(address: str) -> socket.socket:

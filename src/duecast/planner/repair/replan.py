@@ -1,17 +1,19 @@
 """Bringing the timetable back in line with what has really happened.
 
-`release` takes in what sites hold. `repair` then mends every damaged promise, by the mildest means that works:
+`release` takes in what sites hold. `repair` then rebooks every broken promise, taking the first of these that works:
 
 1. other links or rounds, within what may be booked;
 2. the reserve as well;
-3. moving other promises, which keep their own promised finish;
-4. counting on a site that is down to come back.
+3. rerouting other promises, which keep their own promised finish;
+4. counting on a site that is down to come back, but not for a destination that has done without it so far.
 
 Only then are destinations given up, and only ones whose own bookings were hit. The rule: the promise that takes most of
 the missing capacity for each destination that depends on it goes first, so that as few as possible are lost. Those are
 tried again in every replan, smallest promise first.
 
-Both functions yield after each promise. At every yield each plan has passed the checker for the destinations it serves.
+A promise that only shares a link whose reserve is in use is not broken. `leave_reserve` moves those, with less effort.
+
+These functions yield after each promise. At every yield each plan has passed the checker for those it serves.
 """
 
 from collections.abc import Iterable, Iterator
@@ -33,7 +35,9 @@ GRACE_ROUNDS = 1
 """A booking whose chunks are not reported yet stands for this long after its round: they may be on their way."""
 MAX_SALVAGE_TRIES = 8
 SEARCH_WORK = 700_000
-"""For one search. A repair may spend three times as much on rerouting after a failure, and this much otherwise."""
+"""The budget for one promise. All the rerouting of one repair gets as much, or three times that after a failure."""
+RESERVE_WORK = 2 * SEARCH_WORK
+"""For all that `leave_reserve` does in one replan."""
 
 
 def release(planner: Planner, datasets: set[str]) -> Iterator[None]:
@@ -68,9 +72,9 @@ def _work_left(planner: Planner, promise: Promise, bookings: Ints) -> Ints:
 
 
 def repair(planner: Planner, budget: Budget, *, after_fault: bool) -> Iterator[None]:
-    """With no new fault, it mostly tries again what failed before, and spends less on that."""
+    """Repair all broken promises. With no new fault it mostly retries what failed before, so it reroutes less."""
     rerouting = budget.part(SEARCH_WORK * (3 if after_fault else 1))
-    damaged = sorted(find_damaged(planner), key=lambda promise: promise.dataset.size_bytes)
+    damaged = sorted(find_damaged(planner, Limit.CAPACITY), key=lambda promise: promise.dataset.size_bytes)
     curable = [promise for promise in damaged if not is_hopeless(planner, promise)]
     for limit, reroute, via_down_sites in (
         (Limit.BOOKABLE, False, False),
@@ -80,8 +84,8 @@ def repair(planner: Planner, budget: Budget, *, after_fault: bool) -> Iterator[N
     ):
         for promise in still_promised(planner, curable):
             if promise.given_up or strained(planner, promise, limit, via_down_sites=via_down_sites).any():
-                wanted, funds = promise.destinations, rerouting if reroute else budget
-                rebook(planner, promise, wanted, limit, funds, reroute=reroute, via_down_sites=via_down_sites)
+                wanted, allowed = promise.destinations, rerouting if reroute else budget
+                repair_promise(planner, promise, wanted, limit, allowed, reroute=reroute, via_down_sites=via_down_sites)
                 yield
     crowding = {promise: _crowding(planner, promise) for promise in still_promised(planner, damaged)}
     for promise in still_promised(planner, sorted(crowding, key=lambda promise: -crowding[promise])):
@@ -91,21 +95,36 @@ def repair(planner: Planner, budget: Budget, *, after_fault: bool) -> Iterator[N
     rerouting = budget.part(2 * SEARCH_WORK)
     for promise in still_promised(planner, curable):
         if promise.given_up and any(crowding.values()):
-            rebook(planner, promise, promise.destinations, Limit.CAPACITY, rerouting, reroute=True)
+            repair_promise(planner, promise, promise.destinations, Limit.CAPACITY, rerouting, reroute=True)
             yield
         if promise.id in planner.promises and (promise.given_up or _impossible(planner, promise).any()):
             yield from _salvage(planner, promise, budget)
 
 
-def find_damaged(planner: Planner) -> list[Promise]:
-    """The promises that lack a destination, or have bookings on links that are too full or on sites that are down."""
+def leave_reserve(planner: Planner, ids: list[str], budget: Budget) -> Iterator[None]:
+    """Move these promises back within what may be booked. Each slot starts elsewhere, as the budget may not last."""
+    budget, first = budget.part(RESERVE_WORK), planner.now_round % max(1, len(ids))
+    for id_ in ids[first:] + ids[:first]:
+        promise = planner.promises.get(id_)
+        if promise and not budget.exhausted and strained(planner, promise).any() and not is_hopeless(planner, promise):
+            repair_promise(planner, promise, promise.destinations, Limit.BOOKABLE, budget)
+            yield
+
+
+def find_damaged(planner: Planner, limit: Limit = Limit.BOOKABLE) -> list[Promise]:
+    """The promises that lack a destination, or have bookings beyond the limit or on sites that are down.
+
+    With the whole capacity as the limit, these are the broken ones: they miss unless something changes.
+    """
     timetable, graph = planner.timetable, planner.backbone.graph
-    window = timetable.window(planner.now_round, timetable.end_round, Limit.BOOKABLE)
+    window = timetable.window(planner.now_round, timetable.end_round, limit)
     too_full = overbooked_rows(window)[timetable.rows].any(axis=1)
     down = planner.backbone.mask(planner.down)
     suspect = set(np.flatnonzero(too_full | down[graph.tail] | down[graph.head]).tolist())
-    damaged = dict.fromkeys(promise for promise in planner.promises.values() if promise.given_up)
-    damaged |= dict.fromkeys(each for each in crossing(planner, suspect) if strained(planner, each).any())
+    damaged = dict.fromkeys(
+        promise for promise in planner.promises.values() if not promise.destinations <= promise.plan.served
+    )
+    damaged |= dict.fromkeys(each for each in crossing(planner, suspect) if strained(planner, each, limit).any())
     return list(damaged)
 
 
@@ -124,7 +143,7 @@ def overbooked_cells(planner: Planner, promise: Promise, links: list[int], limit
     return {(link, round_) for link, round_ in hit[:, [LINK, ROUND]].tolist() if link in links}
 
 
-def rebook(
+def repair_promise(
     planner: Planner,
     promise: Promise,
     wanted: frozenset[int],
@@ -141,6 +160,7 @@ def rebook(
     if reroute and budget.exhausted:
         return wanted
     budget = budget.part(SEARCH_WORK)
+    unhurt = _need_no_down_site(planner, promise) & wanted if via_down_sites and planner.down else None
     with planner.draft() as draft:
         if busy := serve(planner, promise, wanted, later=limit == Limit.CAPACITY):
             return busy
@@ -152,11 +172,20 @@ def rebook(
         booked = book(planner, promise, chunks, router)
         if reroute and not booked:
             booked = book_rerouting(planner, promise, chunks, router.bottlenecks, limit, budget)
+        if booked and unhurt and not unhurt <= _need_no_down_site(planner, promise):
+            return wanted - unhurt
         return None if booked and planner.keep(draft, limit) else router.stranded
 
 
+def _need_no_down_site(planner: Planner, promise: Promise) -> frozenset[int]:
+    """The running destinations that its plan serves even if no site comes back."""
+    plan, void = promise.plan, strained(planner, promise, Limit.CAPACITY)
+    served = (plan.served & promise.destinations).difference(planner.down)
+    return served - planner.reconcile(promise, plan.bookings[~void], served).short
+
+
 def still_promised(planner: Planner, promises: Iterable[Promise]) -> Iterator[Promise]:
-    """Between two steps a promise may be cancelled, or completed."""
+    """Those of the promises that are still active when their turn comes. Some end between two steps."""
     return (promise for promise in promises if promise.id in planner.promises)
 
 
@@ -170,7 +199,7 @@ def _salvage(planner: Planner, promise: Promise, budget: Budget) -> Iterator[Non
         safe = promise.plan.served - planner.reconcile(promise, unhurt, promise.plan.served).short
         if not (doubtful := (doubtful & promise.destinations) - safe) or not tries_left:
             break
-        stranded = rebook(planner, promise, safe | doubtful, Limit.CAPACITY, budget, via_down_sites=True)
+        stranded = repair_promise(planner, promise, safe | doubtful, Limit.CAPACITY, budget, via_down_sites=True)
         yield
         if stranded is None:
             return
@@ -181,7 +210,7 @@ def _salvage(planner: Planner, promise: Promise, budget: Budget) -> Iterator[Non
 
 
 def is_hopeless(planner: Planner, promise: Promise) -> bool:
-    """Its time is over, or some chunk is lost everywhere. Such promises pile up, so they must cost no search."""
+    """Whether its time is over, or some chunk is lost everywhere. Such promises pile up, and must cost no search."""
     held = reduce(or_, planner.holdings[promise.dataset.id].values(), 0)
     return promise.end_round <= planner.first_round or held != promise.dataset.whole
 
