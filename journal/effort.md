@@ -1,5 +1,7 @@
 # How hard to look before saying no
 
+**This entry describes an earlier version.** Since then, the rations have been replaced by one budget for each search. See [plain-planner.md](plain-planner.md).
+
 **The problem.** A yes usually takes one tree and 2 ms. A no took about 300 trees: four attempts, then lifting other
 promises, then the search for an offer. Under overload five answers in six are a no, and at first twelve simulated hours
 of it did not finish in 200 s. A profile put 42% of the time into lifting, and 24% into offers.

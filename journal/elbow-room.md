@@ -1,5 +1,7 @@
 # Elbow room: let the cuts decide
 
+**This entry describes an earlier version.** Since then, elbow room has been removed, in favour of a flat reserve of 10%. `bench/repack.py` went with it, and is in 387ceda. See [plain-planner.md](plain-planner.md).
+
 **The problem.** Two targets were missed. Under 1% of `steady`'s refusals had a proof, where half should, and `overload`
 landed 737 PB, where 760 was asked for.
 

@@ -1,5 +1,7 @@
 # Making room: what to do before saying no
 
+**This entry describes an earlier version.** Since then, negotiation has been removed, and only the rerouting remains. See [plain-planner.md](plain-planner.md).
+
 The target: of 1,000 refusals on small congested backbones, at most 2% could have been fitted by an exact solve.
 
 ## The measure

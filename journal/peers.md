@@ -1,5 +1,7 @@
 # Duecast beside its peers
 
+**This entry describes an earlier version.** Since then, Duecast and its peers are all held to 90% of a link, and elbow room and congestion prices are gone. See [plain-planner.md](plain-planner.md).
+
 `python -m bench.compare` plays everything below, prints all the tables and draws the figure. Outcomes are cached, so
 `--redo Duecast` measures Duecast again without the rest. Duecast's figures below are from 3a5bed5, when it was held to the same
 85% as the peers. It now lands 535, 770 and 363 PB on seed 1, with [elbow room](elbow-room.md) that the peers lack, and 527,

@@ -36,7 +36,7 @@ in 0130d6e. The commit before each still has them.
 into. Now there is one rule: *no request may book a link beyond 90% in any round.*
 
 **Congestion prices** add 11% on the workload that they were tuned on, and lose 6 and 9% on two that they were not. They also
-halve the number of requests that are accepted under overload. Without their learned part they did worse: 8 to 9% more on
+nearly halve the number of requests that are accepted under overload. Without their learned part they did worse: 8 to 9% more on
 `overload`, and 6 to 11% less on `urgent`. A setting whose sign an operator cannot predict is no use.
 
 **Repacking** is worth about 1% under overload, for a quarter more CPU. [urgent-share.md](urgent-share.md) says why it went.
@@ -54,7 +54,7 @@ A search gets a `Budget` of work, counted in links looked at, and shares it with
 a large backbone gets the same basic search as a small one. The rest pays for more trees, for starting again, and for rerouting.
 A worker can also cut it off at a deadline.
 
-The rations had a point, though. Under overload a long search buys no volume, costs 60% more CPU, and lets huge requests sweep
+The rations had a point, though. Under overload a long search buys no volume, costs 60 to 85% more CPU, and lets huge requests sweep
 up the leftovers, so that 47% of small copies land instead of 53%. We needed the same effect from the state alone. The budget
 is therefore scaled by a power of the backbone's *headroom*, which is one less the mean share of a link that is booked.
 
@@ -71,7 +71,7 @@ The first two rows and the last are from an earlier state of the code, where the
 The power is a tuned constant, and we found no way to derive it.
 
 Prices are now computed from the timetable for each search. The learned pressure was no loss, and of five formulas for a link's
-scarcity none could be told from the others by more than 1%. We kept the simplest that levels off. The two that do not were
+scarcity none could be told from the others by much more than 1%. We kept the simplest that levels off. The two that do not were
 about 1% behind on `overload`.
 
 ## What a no says
@@ -81,9 +81,13 @@ same 90% that plans may use. None is given across a link on which a repair is us
 although its sums no longer held. The audit reads the reserve from the history, and the independent check's own figure went from 85
 to 90%, which makes both stricter.
 
-@@NO@@
+| Refusals, seeds 1, 2 and 3 | `does_not_fit` | `no_plan_found` | Its share |
+|---|---|---|---|
+| `steady` | 11, 10, 8 | 1,018, 922, 1,228 | 99% |
+| `overload` | 196, 496, 187 | 6,098, 5,770, 6,198 | 92 to 97% |
+| `urgent` | 21, 22, 21 | 88, 97, 117 | 81 to 85% |
 
-So nearly every no on a full backbone is `no_plan_found`. That is the honest name: a timetable loses 4 to 5% of a full cut to
+So most of the time a no on a full backbone is `no_plan_found`. That is the honest name: a timetable loses 4 to 5% of a full cut to
 [gaps](elbow-room.md#what-the-best-packing-would-do), so a perfect packing would often have fitted one more request.
 The refusal still names the cut that is full as things are booked.
 
@@ -122,7 +126,17 @@ whole gain, until they were read from running totals. More than half of what is 
 
 ## The result
 
-@@RESULT@@
+At a159f2d with the defaults, for seeds 1, 2 and 3. The referee and the audit pass every run, and no destination was late.
+The peers are held to the same 90%, and were played on seed 1.
+
+| | On time, PB | Target | DaRTree | DDCCast | Landed, % of all | Under 10 TB | Over 50 TB | Due within 3 h | Due after 12 h |
+|---|---|---|---|---|---|---|---|---|---|
+| `steady` | **533**, 549, 535 | 520 | 498 | 428 | 89, 90, 86 | 90, 91, 88 | 70, 69, 75 | 69, 68, 68 | 100 each time |
+| `overload` | **754**, 743, 743 | 740 | 688 | 460 | 30, 30, 29 | 54, 53, 50 | 10, 11, 11 | 16, 14, 13 | 43, 42, 41 |
+| `urgent` | **359**, 370, 365 | 352 | 330 | 187 | 82, 80, 77 | | 74, 71, 68 | 74, 71, 68 | |
+
+DCCast landed 336, 171 and 76 PB, and Amoeba 75 on `urgent`; it was not played again on the other two. The margin on `overload` is about
+the size of the noise: a few commits earlier the three seeds gave 752, 742 and 748.
 
 **CPU.** Simulating `urgent` takes 94 s of CPU at 49a10b4 (92 to 101), and 114 s with the first version, 2f4fa21 (99 to 123):
 three runs of each, in turn, on a machine that ran nothing else. The ranges just overlap.
@@ -131,8 +145,10 @@ three runs of each, in turn, on a machine that ran nothing else. The ranges just
 
 - Taking 40% from each of the 20 busiest links at `steady`'s peak: no miss and no warning. With `reserve = 0.45`, the same for all links at once.
 - `stormy`, seeds 1, 2 and 3: 144, 772 and 137 destinations missed, with 16, 8 and 8 false alarms. The old code had 131, 1,227 and 94, with
-  2, 7 and 11. The referee and the audit pass all three. @@STORMY@@
-- @@SEEDED@@
+  2, 7 and 11. The referee and the audit pass all three. On seed 2, 717 of the misses follow from one site
+  that came back with an empty disk. At a159f2d seed 1 missed the same number.
+- 6,000 seeded trials passed at 49a10b4, and again at fbdef88. Between the two, other seeds found an offer that
+  did not hold: it left the next round of the links alone, but not that of a site's time.
 - `crowd` and `tenfold` accept every request, and `thousand` lands 925 PB.
 
 **A gap that the flat reserve widens.** A mover reports an undeclared loss only below 85% of a link's rate. Bookings used to

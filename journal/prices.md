@@ -1,5 +1,7 @@
 # What a link costs
 
+**This entry describes an earlier version.** Since then, prices are no longer learned, and moving stripes and congestion prices have been removed. See [plain-planner.md](plain-planner.md).
+
 **The problem.** A stripe takes the cheapest tree, so the prices decide the plan. The first version priced a link at
 one over what it has free in the request's window. It landed 521 PB on `steady` and 725 on `overload`, against targets
 of 525 and 760.

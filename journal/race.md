@@ -1,5 +1,7 @@
 # One copy to 30 sites, against rclone and a swarm
 
+**This entry describes an earlier version.** Since then, spreading and packed trees have been replaced by one rule for all backfill, which is slower for a lone copy. See [plain-planner.md](plain-planner.md).
+
 `python -m bench.race CONTENDER one|mix MEGABYTES`: the 40-site backbone with 10 Mbit/s links, where 250 MB stands for
 75 TB. The rivals are routed over all shortest paths and use no TLS. rclone pulls from the source at every destination
 at once. The libtorrent swarm knows all its peers at the start; the *near* swarm is also told the map, and peers only

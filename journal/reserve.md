@@ -1,5 +1,7 @@
 # The reserve, and what to give up
 
+**This entry describes an earlier version.** Since then, the default has become a flat 10%, and the tests below were repeated with it. See [plain-planner.md](plain-planner.md).
+
 **The problem.** A timetable booked to the last chunk breaks a promise at the first loss, and leaves real movers no slack
 for a hop ([hops.md](hops.md)). The starting design found slack nearly free, since work ahead uses it.
 

@@ -20,7 +20,7 @@ All figures are whole runs, for seeds 1 and 2: the share of urgent copies that l
 
 **A learned share** counted every urgent request, accepted or not, against the links of its cheapest tree, with a memory of six
 hours. It behaved like a fixed share of 0.3: on the bottlenecks it sat at its cap, and elsewhere a share makes no difference. On
-three published backbones it gave exactly the answers of 0.3. It would also have let one caller's refused requests worsen another's answer.
+three published backbones it gave exactly the figures of 0.3. It would also have let one caller's refused requests worsen another's answer.
 
 **Repacking** moved eight patient plans in every slot out of the next three hours, where it could. We had expected that to let
 urgent requests in. But the room that it frees goes to whoever asks next, and that is mostly another patient request: without the
@@ -53,7 +53,15 @@ no new number, and costs 3 to 4% there.
 
 ## The result
 
-@@RESULT@@
+With `urgent_share = 0.2` at a159f2d, for seeds 1, 2 and 3. The referee and the audit pass every run.
+
+| | Due within 3 h that land, % | ... without the policy | On time, PB | Cost in volume, % | Under 10 TB that land, % | Over 50 TB | Due after 12 h |
+|---|---|---|---|---|---|---|---|
+| `steady` | **92**, 96, 93 | 69, 68, 68 | 529, 541, 533 | 0.7, 1.4, 0.4 | 89, 90, 86 | 69, 64, 73 | 100 each time |
+| `overload` | **56**, 57, 55 | 16, 14, 13 | 752, 733, 737 | 0.3, 1.4, 0.9 | 45, 48, 48 | 9, 10, 10 | 39, 40, 41 |
+| `urgent` | 78, 79, 78 | 74, 71, 68 | 347, 357, 353 | 3.2, 3.7, 3.2 | | 72, 69, 68 | |
+
+Seed 1 of `overload` was lucky: a few commits earlier it landed 738 PB, for a cost of 1.9%.
 
 The policy has losers. Under overload fewer small copies land, because room that is kept for urgent ones refuses patient ones of
 any size. It stays opt-in, and `deploy/cluster.toml` recommends it.
