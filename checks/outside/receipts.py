@@ -4,20 +4,19 @@ from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from typing import Any
 
-from checks.outside.record import RELAYS, ROUND_S, SKEW_S, Booked, Booking, Holding, Json, Receipt, Record
+from checks.outside.record import ROUND_S, SKEW_S, Booked, Booking, Holding, Json, Receipt, Record
 
 
 def add_receipts(record: Record, site: str, lines: Iterable[Json]) -> None:
     """A dataset that a mover finds gone at its start was freed. Chunks that it finds gone were not.
 
-    The site's bookings are the latest of all its movers. Those of a relay each have a store of their own.
+    The site's bookings are the latest of all its movers.
     """
-    stores: dict[str, dict[str, list[Receipt]]] = defaultdict(lambda: defaultdict(list))
+    held: dict[str, list[Receipt]] = defaultdict(list)
     ordered: dict[str, dict[str, list[Any]]] = defaultdict(dict)
     restarted: set[str] = set()
     for line in _on_the_right_date(lines):
         mover = line.get("mover", "")
-        held = stores[holder := mover if site in RELAYS else ""]
         if line["event"] == "booked":  # after a start, the first such line leaves out what is no longer booked
             changed = dict.fromkeys(ordered[mover] if mover in restarted else (), ()) | line["datasets"]
             ordered[mover] = {dataset: rows for dataset, rows in (ordered[mover] | changed).items() if rows}
@@ -28,7 +27,7 @@ def add_receipts(record: Record, site: str, lines: Iterable[Json]) -> None:
                 record.booked.append(Booked(site, dataset, line["t"], bookings))
         elif line["event"] == "transfer":
             size_bytes = line["bytes"] - line["resumed_bytes"]
-            receipt = Receipt(site, line["from"], line["dataset"], line["chunk"], size_bytes, line["t"], mover=holder)
+            receipt = Receipt(site, line["from"], line["dataset"], line["chunk"], size_bytes, line["t"])
             record.receipts.append(receipt)
             held[line["dataset"]].append(receipt)
         elif line["event"] in ("dropped", "holds"):

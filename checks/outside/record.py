@@ -123,8 +123,6 @@ class Receipt(Struct):
     """Without what had come before, over any link."""
     at_s: float
     freed_s: float = NEVER_S
-    mover: str = ""
-    """Which one has it, if the site is a relay with several."""
 
 
 class Booking(Struct, frozen=True, array_like=True):

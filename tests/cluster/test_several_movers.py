@@ -201,6 +201,11 @@ def test_a_relay_with_a_disk_for_each_mover_keeps_its_promises_as_they_come_and_
     lab = labs.make(backbone("a-b b-c", relays="b"), movers={"b": 3}, controllers=1, members=1)
     for arc in ARCS:
         lab.links.reshape(*arc, 2 * RATE_BPS)
+    cluster_file = tomllib.loads(lab.layout.daemons_file.read_text())
+    for mover in cluster_file["sites"][1]["movers"]:
+        mover["store"] = str(lab.layout.disk("b") / mover["name"])
+    lab.layout.daemons_file.write_text(tomli_w.dumps(cluster_file))
+    lab.reread_cluster_file()
     daemons = lab.daemons
     for name in set(lab.names.daemons) - {"b.3"}:
         daemons.start(name)
@@ -208,7 +213,7 @@ def test_a_relay_with_a_disk_for_each_mover_keeps_its_promises_as_they_come_and_
 
     def kill_with_its_disk(name: str) -> None:
         daemons.kill(name)
-        shutil.rmtree(lab.layout.store("b") / "further" / name)
+        shutil.rmtree(lab.layout.disk("b") / name)
 
     with Counters(lab) as counters:
         view = promise(lab, "a", "c", 25 * MB, 60)

@@ -179,6 +179,11 @@ class MachinesCluster(Cluster):
                 own.space_bytes = disk.space_bytes
                 self.boot(mover, own)
 
+    def boot(self, site: str, disk: Disk) -> None:
+        super().boot(site, disk)
+        mover = self.movers[site]
+        mover.core.store = mover.core.site if isinstance(mover, SharingMover) else site
+
     def kind_of(self, mover: str) -> type[Mover]:
         site = next(site for site in self.world.topology.sites if mover in site.movers)
         return SharingMover if site.further_movers and not site.relay else Mover

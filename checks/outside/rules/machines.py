@@ -52,11 +52,9 @@ def budget_is_shared(facts: Facts) -> Findings:
 
 
 def fetched_once(facts: Facts) -> Findings:
-    """No site fetches a verified chunk again, unless no promise wanted it, or a relay lost it with a mover"""
+    """No site fetches a verified chunk again, unless it freed it when no promise wanted it there"""
     for first, second, twice in receipts_in_pairs(facts):
-        faults = facts.faults(first.at_s - SILENCE_S, second.at_s, "nothing")
-        is_lost = first.mover != second.mover and any(first.mover in fault.targets for fault in faults)
-        yield fetched_twice(facts, first, second) if twice and not is_lost else None
+        yield fetched_twice(facts, first, second) if twice else None
 
 
 def wires_agree(facts: Facts) -> Findings:

@@ -36,14 +36,12 @@ class Cluster:
         return self._site_of[mover]
 
     def shares_store(self, site: str) -> bool:
-        """Whether the site has several movers with one store. Those of a relay each have their own."""
-        return bool(self.sites[site].movers) and not self.sites[site].relay
+        """Whether other movers may be using the same store."""
+        return bool(self.sites[site].movers)
 
     def store_of(self, mover: str) -> Path:
-        """A relay's further movers each get a folder of their own, in case they are on one file system after all."""
         site = self.sites[self.site_of(mover)]
-        store = self.resolve(site.store)
-        return store / "further" / mover if site.relay and mover != site.name else store
+        return self.resolve(next((each.store for each in site.movers if each.name == mover), None) or site.store)
 
     def resolve(self, path: str) -> Path:
         return self.path.parent / path

@@ -210,8 +210,10 @@ class Inventory(Struct, frozen=True):
     speed_tests: dict[str, SpeedTestResult] | None = None
     """By neighbour, those that the orders ask for and that have ended. None from a mover that runs none."""
     store: Annotated[str, Meta(max_length=64)] = ""
-    """Names the store that it shares with the site's other movers. One that has mounted another is given no work."""
+    """Tells which of the site's movers share a store. Except at a relay, one that has another is given no work."""
     stalled: bool = False
     """That store does not answer it."""
+    is_behind: bool = False
+    """It may not have seen all that others have written there. A steward has, soon after it is appointed."""
     jobs: Annotated[tuple[Job, ...], Meta(max_length=MAX_JOBS)] = ()
     """The largest of those under way."""

@@ -65,9 +65,11 @@ class Mover:
             if inlet.is_fast:
                 keeper.threads.workers.warm_up()
         site = self._core.site
-        is_shared, folder = self._cluster.shares_store(site), self._cluster.store_of(site) / "news"
+        is_shared, folder = self._cluster.shares_store(site), self._cluster.store_of(self._core.mover) / "news"
         news = News(keeper, folder, self._cluster.movers(site)) if is_shared else None
         await self._recover()
+        if news:
+            await news.identify_store()
         keeper.spawn(self._server.run())
         for job in self._inbox.run, self._tick, self._count_space, *(each.run for each in self._receivers.values()):
             keeper.spawn(job())

@@ -301,7 +301,7 @@ class Pairs:
             own = replace(
                 own, incarnation=roster.reports[mover].incarnation, troubles_told=self._sites.troubles_told(mover)
             )
-            is_steward = roster.site.relay or mover == roster.members[0]
+            is_steward = mover == roster.stewards.get(roster.reports[mover].store)
             yield mover, own if is_steward else replace(own, duties=plain, removals=(), steward=False)
 
     def _without_overlaps(self, orders: Orders) -> tuple[Pull, ...]:
@@ -372,8 +372,9 @@ class Pairs:
         return roster.members if roster else (self._backbone.names[site],)
 
     def _relay_at(self, site: int) -> Roster | None:
+        """The site's roster, if its members have several stores."""
         roster = self._rosters.by_site.get(site)
-        return roster if roster and roster.site.relay else None
+        return roster if roster and roster.site.relay and len(roster.stewards) > 1 else None
 
     def _obeying(self, site: int) -> Stamp:
         """The oldest orders in force at any of the site's members."""

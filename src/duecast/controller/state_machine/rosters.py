@@ -10,9 +10,9 @@ Each of them has a session of its own, and none knows of the others. The leader 
 
 The roster is never empty. When all are silent it stands, and the site is down like one whose only mover is silent.
 
-The movers of a relay each have a store of their own, so the site holds what any member holds, and a member that leaves
-is lost chunks. At any other site they share a store, in which only the first member, the *steward*, lands and deletes,
-and the site holds what the steward reports. `Sites` is given the sum as if a single mover had sent it.
+Of the members that share a store, only the first, the *steward*, lands and deletes there, and the store holds what the
+steward reports. The site holds what its stores do. Only a relay may have several, and if the last member with one of
+them leaves, that is lost chunks. `Sites` is given the sum as if a single mover had sent it.
 """
 
 import math
@@ -106,36 +106,46 @@ class Roster:
         """Each with the first orders that it must obey."""
         self.departures = 0
         """How often a member has left or restarted under this leader."""
+        self.holders: dict[str, str] = {}
+        """For each store, the mover whose holdings count: its steward, or the one before until that has caught up."""
         self._unsummed: set[str] | None = None
         """The datasets that may have changed since the last sum. None for all."""
 
     @property
-    def holders(self) -> tuple[str, ...]:
-        """The members whose holdings count."""
-        return self.members if self.site.relay else self.members[:1]
-
-    def seat(self, members: tuple[str, ...]) -> None:
-        before, self.members = self.holders, members
-        if self.holders != before:
-            self._unsummed = None
+    def stewards(self) -> dict[str, str]:
+        """For each store, the first member that has it."""
+        return {self.reports[mover].store: mover for mover in reversed(self.members)}
 
     def note_changes(self, mover: str, datasets: set[str]) -> None:
-        if mover in self.holders and self._unsummed is not None:
+        if mover in self.holders.values() and self._unsummed is not None:
             self._unsummed |= datasets
+
+    def _choose_holders(self) -> None:
+        """A new steward's report may lack the last chunks that its predecessor wrote, and they would count as lost."""
+        holders = self.stewards
+        for store, steward in holders.items():
+            latest, before = self.reports[steward].latest, self.holders.get(store, steward)
+            if latest and latest.is_behind and self.reports[before].store == store:
+                holders[store] = before
+        if holders != self.holders:
+            self.holders, self._unsummed = holders, None
 
     def sum_up(self, boot: str, *, standby: bool) -> Inventory | None:
         """None until every member has listed what it holds. A standby's sums are continued by the leader's."""
         reports = [self.reports[mover] for mover in self.members]
         latest = [each.latest for each in reports if each.latest and (standby or each.has_reported)]
-        holders = [self.reports[mover] for mover in self.holders]
-        if len(latest) < len(reports) or (self._unsummed is None and any(h.unlisted is not None for h in holders)):
+        if len(latest) < len(reports):
+            return None
+        self._choose_holders()
+        holders = [self.reports[mover] for mover in self.holders.values()]
+        if self._unsummed is None and any(each.unlisted is not None for each in holders):
             return None
         full = self._unsummed is None
         datasets = set().union(*(each.holdings for each in holders)) if self._unsummed is None else self._unsummed
         self._unsummed = set()
         holdings = {d: _sum([each.holdings[d] for each in holders if d in each.holdings]) for d in sorted(datasets)}
-        # Any one of a relay's movers may be left with all the chunks, so no more is promised than each has room for.
-        stores = latest[: len(holders)]
+        # Any one of a relay's stores may be left with all the chunks, so no more is promised than each has room for.
+        stores = [each.latest for each in holders if each.latest]
         inodes = [each.free_inodes for each in stores if each.free_inodes is not None]
         failures = {type(failure): failure for each in latest for failure in each.failures}
         return Inventory(
@@ -181,7 +191,7 @@ class Rosters:
         by_name = {roster.site.name: roster for roster in self.by_site.values()}
         for name, record in saved_in(changes, "roster", RosterRecord):
             if roster := by_name.get(name):
-                roster.seat(tuple(mover for mover in record.members if mover in roster.reports) or (name,))
+                roster.members = tuple(mover for mover in record.members if mover in roster.reports) or (name,)
             else:
                 self._obsolete.add(name)
 
@@ -209,6 +219,8 @@ class Rosters:
         has_restarted = before is not None and before.boot != inventory.boot
         if has_restarted or (before and before.pauses != inventory.pauses) or (had_reported and inventory.full):
             self._orders.renew(site, at_once=True)
+        if mover in roster.members and (before is None or before.store != inventory.store):
+            self.changed.add(site)
         if has_restarted:
             roster.joining.pop(mover, None)
         if mover in roster.members and (has_restarted or inventory.stalled):
@@ -229,8 +241,8 @@ class Rosters:
             roster.joining.pop(mover, None)
             roster.departures += 1
             self._seat(site, (mover,))
-        elif (store := roster.reports[mover].store) != (stewards := roster.reports[roster.members[0]].store):
-            if store and stewards and not roster.reports[mover].is_known_astray:
+        elif not roster.site.relay and roster.reports[mover].store not in roster.stewards:
+            if "" not in roster.stewards and not roster.reports[mover].is_known_astray:
                 roster.reports[mover].is_known_astray = True
                 detail = f"mover {mover} gets no work, since it does not share the store of {roster.members[0]}"
                 self._outbox.tell(now_s, "site_trouble", detail, site=roster.site.name)
@@ -262,7 +274,7 @@ class Rosters:
 
     def _seat(self, site: int, members: tuple[str, ...]) -> None:
         roster = self.by_site[site]
-        roster.seat(members)
+        roster.members = members
         self._outbox.save("roster", roster.site.name, RosterRecord(members))
         self._orders.renew(site, at_once=True)
         self.changed.add(site)
@@ -277,8 +289,8 @@ class Rosters:
     def view(self, site: int) -> tuple[MoverState, ...]:
         if (roster := self.by_site.get(site)) is None:
             return ()
-        states: dict[str, MoverRole] = {m: "follows" for m in roster.members if roster.reports[m].has_reported}
-        states[roster.members[0]] = "leads"
+        heard = [mover for mover in roster.members if roster.reports[mover].has_reported] or roster.members[:1]
+        states: dict[str, MoverRole] = {mover: "leads" if mover == heard[0] else "follows" for mover in heard}
         return tuple(
             MoverState(mover, states.get(mover, "away"), each.latest.received_bytes if each.latest else 0)
             for mover, each in roster.reports.items()

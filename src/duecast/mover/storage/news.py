@@ -54,6 +54,7 @@ class News:
         """What this mover has changed since its last bulletin."""
         self._stale: dict[str, None] = {}
         """What it has to read again, the most pressing last."""
+        self._shards: set[bytes | None] = set()
         self._pressing: set[str] = set()
         """What a new steward reads again before it lands or deletes anything."""
         self._answered_s = time.monotonic()
@@ -62,11 +63,15 @@ class News:
         self._core.shares_store, self._core.may_delete = True, False
         keeper.listeners.append(self._changed.add)
 
+    async def identify_store(self) -> None:
+        """Call before the mover first reports."""
+        self._core.store = await asyncio.to_thread(self._name_of_store)
+
     async def run(self) -> None:
         self._keeper.spawn(self._watch_for_stalls())
         listed_s = time.monotonic()
         while True:
-            await asyncio.sleep(0 if self._stale else self._core.timing.tick_s)
+            await asyncio.sleep(0 if self._stale else self._core.timing.tick_s / 2)
             try:
                 await self._exchange()
                 if time.monotonic() - listed_s > self._core.timing.stall_s:
@@ -102,7 +107,7 @@ class News:
         self._count += len(self._changed)
         self._changed.clear()
         own = Bulletin(self._series, self._count, tuple(self._latest))
-        self._core.store = await asyncio.to_thread(self._name_of_store)
+        await self.identify_store()
         bulletins = await asyncio.to_thread(self._write_and_read, own)
         changes = [bulletin.since(self._heard[mover]) for mover, bulletin in bulletins.items()]
         if has_missed or None in changes:
@@ -112,6 +117,10 @@ class News:
             self._pressing = everything & duties | everything - kept
             self._note(self._pressing)
         self._note({dataset for datasets in changes for dataset in datasets or ()})
+        pulls = core.orders.pulls if core.orders else ()
+        if (shards := {pull.shards for pull in pulls}) != self._shards:  # their last owner may have died untold
+            self._shards = shards
+            self._note({fetch.dataset for pull in pulls for fetch in pull.fetches})
         self._heard.update(bulletins)
         self._answered_s = time.monotonic()
         if has_missed:
