@@ -344,6 +344,7 @@ class MoverCore:
         mover, received_bytes = "" if self.mover == self.site else self.mover, self.intake.received_bytes
         inventory = replace(inventory, mover=mover, pauses=self._pauses, received_bytes=received_bytes)
         inventory = replace(inventory, store=self.store, stalled=self.stalled, jobs=self.jobs)
+        inventory = replace(inventory, is_behind=not self.may_delete)
         if fast := [inlet for inlet in self.intake.inlets.values() if inlet.is_fast]:
             tested = {each.neighbour: each.tested for each in fast if 0 < each.tested.number == each.pull.speed_test}
             inventory = replace(inventory, speed_tests=tested)

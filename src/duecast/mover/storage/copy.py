@@ -62,6 +62,9 @@ class DiskCopy(HeldChunks):
         try:
             with self._long_job:
                 yield
+        except FileNotFoundError:
+            self._check_not_removed()
+            raise
         finally:
             if self._retired:
                 self.abandon_tree()

@@ -53,7 +53,7 @@ from duecast.mover.storage.files import (
     vacancy_of,
     write_all,
 )
-from duecast.mover.storage.held import HeldChunks, Premises, empty_held
+from duecast.mover.storage.held import REMOVED, HeldChunks, Premises, empty_held, is_removed
 from duecast.mover.storage.index import Names
 from duecast.mover.storage.interface import Copy, Overtaken
 from duecast.mover.storage.parts import make_staging
@@ -69,8 +69,6 @@ if TYPE_CHECKING:
 FORMAT, OLD_FORMAT = "format-2", "format-1"
 MAX_NOTICES = 64
 _FOLDERS = "datasets", "replicas", "removed"
-_REMOVED = "removed@"
-"""A replica that is renamed to this, and its own name, in its dataset's folder has been removed, whatever follows."""
 
 
 _ADOPTING = (
@@ -135,10 +133,6 @@ def open_site(cluster: Cluster, mover: str) -> AbstractContextManager["DiskStore
     site = cluster.site_of(mover)
     sharer = mover if cluster.shares_store(site) else None
     return open_store(cluster.store_of(mover), roots_of(cluster, site), buckets_of(cluster, site), sharer)
-
-
-def _is_removed(folder: Path) -> bool:
-    return any(path.name.startswith(_REMOVED) for path in folder.iterdir())
 
 
 class DiskStore:
@@ -209,7 +203,7 @@ class DiskStore:
             try:
                 if self._half_removed and not self._may_delete:
                     self._drop_removals()
-                if dataset not in self._half_removed and not _is_removed(folder):
+                if dataset not in self._half_removed and not is_removed(folder):
                     copy = copy or self._copy(decode_manifest((folder / "manifest").read_bytes(), dataset))
                     copy.reload()
                     self._enter(copy)
@@ -239,7 +233,7 @@ class DiskStore:
         """Returns None if the folder is of no use, and has been discarded. Only proof of that will do."""
         folder, copy = self._folder / "datasets" / dataset, None
         try:
-            if not _is_removed(folder):
+            if not is_removed(folder):
                 copy = self._copy(manifest or decode_manifest((folder / "manifest").read_bytes(), dataset))
                 copy.load()
         except (Invalid, OSError) as error:
@@ -350,8 +344,8 @@ class DiskStore:
                 pass  # an earlier version let two datasets share a folder
             elif spared := self._originals_in(name, own):  # they must stay where they are throughout
                 prune(replica, own.folder / "listing", own.manifest.layout, self._displacer(name), spared)
-            elif look_up(replica) and not look_up(own.folder / (_REMOVED + name)):
-                move_folder(replica, self._through_fence(own.folder / (_REMOVED + name)))
+            elif look_up(replica) and not look_up(own.folder / (REMOVED + name)):
+                move_folder(replica, self._through_fence(own.folder / (REMOVED + name)))
                 sync_path(replica.parent)
         if look_up(own.folder):
             self._discard(own.folder)
@@ -453,8 +447,8 @@ class DiskStore:
     def _delete_removed(self, folder: Path) -> None:
         """What users had added to the replica goes back to where they put it, unless that place is taken by now."""
         is_folder = not folder.is_symlink() and folder.is_dir()
-        for replica in [path for path in folder.iterdir() if path.name.startswith(_REMOVED)] if is_folder else ():
-            name = replica.name.removeprefix(_REMOVED)
+        for replica in [path for path in folder.iterdir() if path.name.startswith(REMOVED)] if is_folder else ():
+            name = replica.name.removeprefix(REMOVED)
             displacer, home = self._displacer(name), self._folder / "replicas" / name
             with suppress(Invalid, FileNotFoundError):  # with no manifest, nothing is known to be the store's
                 manifest = decode_manifest((folder / "manifest").read_bytes(), folder.name.partition(".")[0])

@@ -9,6 +9,7 @@ A chunk is held only after its bytes are durable, so after any crash nothing is 
 landing writes to a tree. The chunks that are fetched again for a damaged one lie in the staging folder until then.
 """
 
+import errno
 import os
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import AbstractContextManager, closing
@@ -39,6 +40,8 @@ if TYPE_CHECKING:
 
 BOOKKEEPING_INODES = 5
 """A dataset's folder, its manifest, listing, headers and `held`."""
+REMOVED = "removed@"
+"""A replica that is renamed to this, and its own name, in its dataset's folder has been removed, whatever follows."""
 
 
 class Premises(NamedTuple):
@@ -62,6 +65,10 @@ class Premises(NamedTuple):
 class Held(NamedTuple):
     in_parts: Chunks = 0
     in_tree: Chunks = 0
+
+
+def is_removed(folder: Path) -> bool:
+    return any(path.name.startswith(REMOVED) for path in folder.iterdir())
 
 
 def empty_held(manifest: Manifest) -> bytes:
@@ -101,6 +108,7 @@ class HeldChunks:
         """Takes in what other movers have noted. A landing fills `held` before it drops the marks, so they go first."""
         with self._lock:
             self.check_in_use()
+            self._check_not_removed()
             in_parts = self._parts.load()
             saved, size_bytes = (self.folder / "held").read_bytes(), self._set_bytes
             self._home.load()
@@ -208,6 +216,11 @@ class HeldChunks:
         """Only that mover may judge a tree, or take a folder away."""
         return self._store.fence is None or self._store.fence.is_held
 
+    def _check_not_removed(self) -> None:
+        """By another mover. What is missing then is no damage, and no failure of the store."""
+        if self._store.mover and (not look_up(self.folder) or is_removed(self.folder)):
+            raise Overtaken(errno.ENOENT, "the dataset has just been removed")
+
     def _in_blocks(self, size_bytes: int) -> int:
         return size_bytes + -size_bytes % self._block_bytes
 
@@ -313,7 +326,7 @@ class HeldChunks:
         """In one rename each, so that a late writer finds no folder."""
         self._parts.start_afresh(None)
         self._held = Held(0, self._held.in_tree)
-        for folder in self._parts.folders():
+        for folder in self._parts.folders() if self._is_steward else ():
             with self._scratch() as scrap:
                 move_folder(folder, fence.through(scrap) if (fence := self._store.fence) else scrap)
                 delete_tree(scrap)

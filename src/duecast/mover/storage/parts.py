@@ -7,6 +7,7 @@ whole folder away, so a mover that writes or marks late claims nothing.
 `state_machine.suspects` decides by the files' stamps. Movers that share a store see each other's writes, and use none.
 """
 
+import math
 import os
 import stat
 import threading
@@ -147,8 +148,13 @@ class Parts:
             self.suspects.stamps[files] = self._stamp(files)
 
     def inspect(self) -> tuple[Chunks, int]:
-        """Returns the chunks of the large files that have holes, and the latest mtime of any. It reads no data."""
+        """Returns the chunks of the large files that have holes, and the latest mtime of any. It reads no data.
+
+        In a shared store it adds those of files that have changed since the last chunk was marked.
+        """
         chunks = latest_ns = 0
+        marks = map(look_up, self._mark_files() if self._is_shared else ())
+        marked_ns = max((each.st_ctime_ns for each in marks if each), default=math.inf)
         for number in range(self._manifest.layout.large_files) if (staging := self.staging) else ():
             give_way()
             assert staging
@@ -156,7 +162,8 @@ class Parts:
                 with opened(staging.large_file(number), FILE) as file:
                     found = os.fstat(file)
                     latest_ns = max(latest_ns, found.st_mtime_ns)
-                    if stat.S_ISREG(found.st_mode) and os.lseek(file, 0, os.SEEK_HOLE) >= found.st_size:
+                    is_as_marked = stat.S_ISREG(found.st_mode) and found.st_ctime_ns <= marked_ns
+                    if is_as_marked and os.lseek(file, 0, os.SEEK_HOLE) >= found.st_size:
                         continue
             except OSError:
                 pass
