@@ -193,7 +193,10 @@ class DiskCopy(HeldChunks):
 
     def land(self, check_s: float) -> bool:
         if self._store.mover:
-            self.reload()
+            with self._lock:
+                self.reload()
+                if self.stored.landed:  # by an earlier steward, which may not have got this far
+                    self._drop_parts()
         if not self.stored.landed:
             self._landing.set()
         elif self._is_untouched():

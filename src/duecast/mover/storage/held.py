@@ -101,7 +101,7 @@ class HeldChunks:
         self._parts.suspect(self._held.in_parts)
         self._parts.sync_marks()
         sync_path(self.folder / "held")  # the last run may have been killed between writing it and syncing it
-        if self.stored.landed and self._is_steward:
+        if self.stored.landed:
             self._drop_parts()
 
     def reload(self) -> None:
@@ -324,6 +324,8 @@ class HeldChunks:
 
     def _drop_parts(self) -> None:
         """In one rename each, so that a late writer finds no folder."""
+        if not self._is_steward:
+            return
         self._parts.start_afresh(None)
         self._held = Held(0, self._held.in_tree)
         for folder in self._parts.folders() if self._is_steward else ():

@@ -4,7 +4,8 @@ They lie in a staging folder with a random name, together with the *marks* that 
 movers, with a byte for each chunk. A mark is set only after its chunk is durable. A landing or a removal takes the
 whole folder away, so a mover that writes or marks late claims nothing.
 
-`state_machine.suspects` decides by the files' stamps. Movers that share a store see each other's writes, and use none.
+`state_machine.suspects` decides by the files' stamps. A mover that shares its store does not know when the others
+write, so it takes a file's stamp only once all of that file's chunks are marked.
 """
 
 import math
@@ -44,6 +45,7 @@ class Parts:
         self.suspects = Suspects()
         """It has a stamp for each large file that chunks share, and one for all those that lie inside a chunk."""
         self._has_own_marks = False
+        self._marked: Chunks = 0
         self._notes = threading.Lock()
 
     def folders(self) -> list[Path]:
@@ -60,6 +62,7 @@ class Parts:
         for path in self._mark_files():
             with suppress(FileNotFoundError):
                 marked |= int(b"0" + path.read_bytes()[: self._manifest.chunks].translate(_AS_DIGITS)[::-1], 2)
+        self._note_marks(marked)
         return marked
 
     def sync_marks(self) -> None:
@@ -70,6 +73,7 @@ class Parts:
     def start_afresh(self, staging: Staging | None) -> None:
         with self._notes:
             self.staging, self.suspects, self._has_own_marks = staging, Suspects(), False
+            self._marked = 0
 
     def sink(self, number: int, *, resumes: bool = False) -> ChunkSink:
         with self._notes:
@@ -111,9 +115,11 @@ class Parts:
             self._has_own_marks = False
             raise Overtaken("the dataset has landed, or has been removed") from None
         self._has_own_marks = True
+        self._note_marks(self._marked | chunks)
 
     def unmark(self, chunks: Chunks) -> None:
         """In place, which needs no new space."""
+        self._note_marks(self._marked & ~chunks)
         for path in self._mark_files():
             with suppress(FileNotFoundError), opened(path, os.O_WRONLY) as file:
                 marks = path.read_bytes()
@@ -144,7 +150,7 @@ class Parts:
 
     def note_stamps(self, chunks: Chunks) -> None:
         """Call after the mover itself has changed their files."""
-        for files in () if self._is_shared else self._all_files(chunks):
+        for files in filter(self._has_stamp, self._all_files(chunks)):
             self.suspects.stamps[files] = self._stamp(files)
 
     def inspect(self) -> tuple[Chunks, int]:
@@ -183,6 +189,17 @@ class Parts:
                     finally:
                         evict(file)
 
+    def _note_marks(self, marked: Chunks) -> None:
+        for files in self._all_files(marked ^ self._marked) if self._is_shared else ():
+            if self._chunks_of(files) & ~marked:
+                self.suspects.stamps.pop(files, None)
+            else:
+                self.suspects.stamps[files] = self._stamp(files)
+        self._marked = marked
+
+    def _has_stamp(self, files: range) -> bool:
+        return not self._is_shared or files in self.suspects.stamps
+
     def _mark_files(self) -> list[Path]:
         with suppress(FileNotFoundError):
             return list((self.staging.folder / _MARKS).iterdir()) if self.staging else []
@@ -202,10 +219,14 @@ class Parts:
         return self._manifest.chunks_of_parts(range(FIRST_LARGE + files.start, FIRST_LARGE + files.stop))
 
     def _look(self, files: range) -> None:
-        if not self._is_shared:
+        if self._has_stamp(files):
             self.suspects.look(files, self._chunks_of(files), partial(self._stamp, files))
 
     def _stamp(self, files: range) -> int:
         staging = self.staging
+        for number in files if staging and self._is_shared else ():  # only opening a file shows what others did to it
+            assert staging
+            with suppress(OSError), opened(staging.large_file(number), FILE):
+                pass
         found = (look_up(staging.large_file(number)) if staging else None for number in files)
         return hash(tuple(each and (each.st_ino, each.st_size, each.st_mtime_ns, each.st_ctime_ns) for each in found))
