@@ -104,12 +104,12 @@ def test_a_replica_of_an_earlier_request_is_a_source() -> None:
 
 def test_space_is_part_of_admission() -> None:
     stage = Stage("a-r r-b a-s s-t t-b")
-    stage.free_bytes |= {"b": 194_260, "r": 50 * CHUNK_BYTES}
+    stage.free_bytes |= {"b": 213_144, "r": 50 * CHUNK_BYTES}
     stage.wait(0)
     assert stage.links(stage.promise("a", "b", 100, 120)) == {"a-s", "s-t", "t-b"}
     refusal = stage.ask("a", "b", 100, 120).refusal
     assert refusal
-    assert (refusal.kind, refusal.reason) == ("no_space", "site b has room for 50 kB more, and this needs 144 kB")
+    assert (refusal.kind, refusal.reason) == ("no_space", "site b has room for 50 kB more, and this needs 163 kB")
 
 
 @pytest.mark.parametrize("slow", ["a", "b"])
