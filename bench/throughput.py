@@ -1,6 +1,6 @@
 """Movers on loopback with nothing to hold them back. See journal/lanes.md.
 
-    PYTHONPATH=. .venv/bin/python PATH/TO/bench/throughput.py FOLDER GB CHUNK_MB SITES [RIVAL ...]
+    PYTHONPATH=. .venv/bin/python PATH/TO/bench/throughput.py FOLDER GB FILES CHUNK_MB SITES [RIVAL ...]
 
 It measures the checkout in whose top it is run, so it can be used on an older one. SITES is 2 for one mover to another,
 and 3 for a chain. The time is from the orders until the last site has landed. A RIVAL is `rclone`, or the path of a
@@ -14,6 +14,7 @@ import shutil
 import subprocess
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from functools import partial
 from itertools import pairwise
@@ -22,7 +23,6 @@ from tempfile import TemporaryDirectory, TemporaryFile
 
 import psutil
 
-from bench.race.rivals import RCLONE
 from duecast.lab.files import write_noise
 from duecast.lab.processes import Child, run_daemon
 from duecast.mover.daemon import run_mover
@@ -30,6 +30,7 @@ from duecast.net import tls
 from tests.mover.rig import Rig, free_port, until
 
 RATE_BPS = 10**11
+RCLONE = shutil.which("rclone") or str(Path(sys.executable).with_name("rclone"))
 
 
 def warm_memory(folder: Path, size_bytes: int) -> None:
@@ -80,7 +81,8 @@ async def duecast(rig: Rig, movers: dict[str, Child], size_bytes: int) -> None:
     halfway_mib = asyncio.create_task(asyncio.to_thread(lambda: list(map(memory_mib, pids))))
     await until(lambda: all(rig.landed(site, dataset) for site in movers), 600)
     took_s, used_s = time.monotonic() - start_s, cpu_s(*pids) - before_s
-    assert filecmp.cmp(rig.data / "set" / "file", rig.replica(site, dataset) / "file", shallow=False)
+    for original in (rig.data / "set").iterdir():
+        assert filecmp.cmp(original, rig.replica(site, dataset) / original.name, shallow=False)
     alarms = sum(bool(each.measured_bps) for inventories in rig.inventories.values() for each in inventories)
     print(f"{await halfway_mib} MiB under way, {alarms} false alarms")
     report("Duecast", size_bytes, took_s, used_s)
@@ -116,9 +118,11 @@ def rclone(rig: Rig, size_bytes: int) -> None:
         server.kill()
 
 
-def main(folder: Path, size_bytes: int, chunk_bytes: int, sites: str, rivals: list[str]) -> None:
+def main(folder: Path, size_bytes: int, files: int, chunk_bytes: int, sites: str, rivals: list[str]) -> None:
     rig = Rig(folder, " ".join(map("-".join, pairwise(sites))), slot="300s", rate_bps=RATE_BPS, chunk_bytes=chunk_bytes)
-    source = write_noise(rig.data / "set" / "file", size_bytes)
+    with ThreadPoolExecutor() as threads:
+        paths = [rig.data / "set" / str(number) for number in range(files)]
+        list(threads.map(partial(write_noise, size_bytes=size_bytes // files), paths))
 
     def run(site: str) -> None:
         run_daemon(run_mover(rig.cluster, site))
@@ -127,9 +131,12 @@ def main(folder: Path, size_bytes: int, chunk_bytes: int, sites: str, rivals: li
         if rival == "rclone":
             rclone(rig, size_bytes)
         else:
+            with (source := folder / "whole").open("wb") as whole:
+                subprocess.run(["cat", *paths], stdout=whole, check=True)
             warm_memory(folder, size_bytes)
             gbps = float(subprocess.check_output([sys.executable, rival, source, folder / "copy"]))
             print(f"{Path(rival).name}: {gbps:.2f} Gbps")
+            source.unlink()
     movers = {site: Child(partial(run, site), folder / "log") for site in sites}
     try:
         asyncio.run(duecast(rig, movers, size_bytes))
@@ -140,5 +147,5 @@ def main(folder: Path, size_bytes: int, chunk_bytes: int, sites: str, rivals: li
 
 if __name__ == "__main__":
     with TemporaryDirectory(dir=sys.argv[1]) as scratch:
-        sizes_bytes = int(float(sys.argv[2]) * 10**9), int(sys.argv[3]) * 10**6
-        main(Path(scratch), *sizes_bytes, "abc"[: int(sys.argv[4])], sys.argv[5:])
+        sizes = int(float(sys.argv[2]) * 10**9), int(sys.argv[3]), int(sys.argv[4]) * 10**6
+        main(Path(scratch), *sizes, "abc"[: int(sys.argv[5])], sys.argv[6:])
