@@ -119,6 +119,7 @@ def receive(folder: Path, runs: str) -> None:
             with suppress(DuecastError):
                 if all(link.shown_bps for link in client.status().links):
                     break
+        print(*(event.detail for event in client.events()), sep="\n", flush=True)
         for run in range(int(runs)):
             plain = plain_bps(split_address(cluster.mover_addresses["a"])[0])
             own, shown = copy(client, folder, f"run-{run}"), [link.shown_bps for link in client.status().links]

@@ -175,20 +175,21 @@ class Inlet:
     def owes_test(self) -> bool:
         return self.pull.speed_test not in (0, self.tested.number) and self.rate_bps > 0
 
-    def follow_test(self, now_s: float) -> Fill | None:
+    def follow_test(self, now_s: float) -> Fill:
         """Call every tick while it owes a speed test, and its lanes are open."""
         test = self.speed_test
-        if test and (test.number, test.bytes_per_s) == (self.pull.speed_test, self.bytes_per_s):
-            if now_s > test.until_s + self._timing.tick_s:
-                busy_share = sum(lane.busy_share for lane in self.lanes.values()) / len(self.lanes)
-                self.speed_test = None
-                if test.share:
-                    self.tested = SpeedTestResult(test.number, test.share, busy_share > BUSY_SHARE)
-                self.lanes[0].wedged = not test.share
-            return None
-        self.ramp_until_s = now_s + RAMP_ROUND_TRIPS * self.round_trip_s
-        self.speed_test = SpeedTest.after(self.ramp_until_s, self.round_trip_s, self.pull.speed_test, self.bytes_per_s)
-        return Fill(self.speed_test.until_s - now_s + 2 * self._timing.tick_s)
+        if test is None or (test.number, test.bytes_per_s) != (self.pull.speed_test, self.bytes_per_s):
+            self.ramp_until_s = now_s + RAMP_ROUND_TRIPS * self.round_trip_s
+            test = self.speed_test = SpeedTest(
+                self.pull.speed_test, self.bytes_per_s, self.ramp_until_s, self.round_trip_s
+            )
+        if (share := test.share(now_s)) is None:
+            return Fill(2 * self.round_trip_s + 4 * self._timing.tick_s)
+        busy_share = sum(lane.busy_share for lane in self.lanes.values()) / len(self.lanes)
+        self.speed_test, self.lanes[0].wedged = None, not share
+        if share:
+            self.tested = SpeedTestResult(test.number, share, busy_share > BUSY_SHARE)
+        return Fill(0.0)
 
     def listening(self, number: int, frames: int, quiet_s: float, busy_share: float, now_s: float) -> None:
         """A lane has had so many frames, and nothing at all for `quiet_s`."""

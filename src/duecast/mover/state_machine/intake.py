@@ -193,8 +193,8 @@ class Intake:
             self._preempt(inlet, now_s)
             if inlet.wants_ping(now_s):
                 self._send(inlet, inlet.ping(now_s))
-            if inlet.owes_test and inlet.round_trip_s and self._open_all(inlet) and (fill := inlet.follow_test(now_s)):
-                self._send(inlet, fill)
+            if inlet.owes_test and inlet.round_trip_s and self._open_all(inlet):
+                self._send(inlet, inlet.follow_test(now_s))
             if probe := inlet.probe(slot):
                 self._open_all(inlet)
                 self._send(inlet, probe)

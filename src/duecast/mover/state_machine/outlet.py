@@ -135,7 +135,8 @@ class Outlet:
                 self._probe = _Probe(pieces, max(1, int(burst_bytes / pieces)))
                 self._save_afresh(self._probe, now_s)
             case Fill(duration_s):
-                self._filling_s = now_s, now_s + duration_s
+                since_s, until_s = self._filling_s
+                self._filling_s = since_s if now_s < until_s else now_s, now_s + duration_s
             case Ping(sent_s):
                 frames = {number: lane.frames for number, lane in self._lanes.items()}
                 self._out.append(Pong(sent_s, now_s, self._core.intake.lag_s, frames))

@@ -1,33 +1,38 @@
 """Shows how much of its rate a link and the movers at its ends can carry, before anything is promised on it.
 
-For a few seconds the sender fills the link's idle time, within its rate, with filler that both ends treat as they would
-a chunk: it is hashed, encrypted, hashed again, written and synced. Chunks that cross meanwhile count too.
+The sender fills the link's idle time, within its rate, with a load that both ends treat as they would a chunk: it is
+hashed, encrypted, hashed again, written and synced. Chunks that cross meanwhile count too. The test ends with the first
+span that shows the whole rate. Otherwise it goes on, since TCP overshoots a narrow path at first, and needs seconds to
+settle, and the later spans count.
 """
 
-from dataclasses import dataclass
+import math
+from collections import Counter
 
 SETTLING_S = 0.25
 MIN_SPAN_S, SPAN_ROUND_TRIPS = 1.0, 8
+MAX_SPANS, COUNTED_SPANS = 6, 3
+WHOLE = 0.95
 
 
-@dataclass(slots=True)
 class SpeedTest:
-    number: int
-    bytes_per_s: float
-    """The payload that the link's rate allows."""
-    from_s: float
-    until_s: float
-    size_bytes: int = 0
-
-    @classmethod
-    def after(cls, ramp_until_s: float, round_trip_s: float, number: int, bytes_per_s: float) -> "SpeedTest":
-        from_s = ramp_until_s + SETTLING_S
-        return cls(number, bytes_per_s, from_s, from_s + max(MIN_SPAN_S, SPAN_ROUND_TRIPS * round_trip_s))
+    def __init__(self, number: int, bytes_per_s: float, ramp_until_s: float, round_trip_s: float) -> None:
+        """`bytes_per_s` is the payload that the link's rate allows."""
+        self.number, self.bytes_per_s = number, bytes_per_s
+        self._from_s, self._span_s = ramp_until_s + SETTLING_S, max(MIN_SPAN_S, SPAN_ROUND_TRIPS * round_trip_s)
+        self._span_bytes = Counter[int]()
 
     def count(self, size_bytes: int, arrived_s: float) -> None:
-        if self.from_s <= arrived_s < self.until_s:
-            self.size_bytes += size_bytes
+        self._span_bytes[self._span_at(arrived_s)] += size_bytes
 
-    @property
-    def share(self) -> float:
-        return min(1.0, self.size_bytes / self.bytes_per_s / (self.until_s - self.from_s))
+    def share(self, now_s: float) -> float | None:
+        """Of the link's rate. None until the test has ended."""
+        spans = range(min(self._span_at(now_s), MAX_SPANS))
+        shares = [self._span_bytes[span] / self.bytes_per_s / self._span_s for span in spans]
+        # What a stall has held back arrives all at once, so after the first span it takes two to prove anything.
+        if shares and min(shares[-2:]) >= WHOLE:
+            return 1.0
+        return min(1.0, sum(shares[-COUNTED_SPANS:]) / COUNTED_SPANS) if len(shares) == MAX_SPANS else None
+
+    def _span_at(self, time_s: float) -> int:
+        return math.floor((time_s - self._from_s) / self._span_s)
