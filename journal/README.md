@@ -61,6 +61,7 @@ Simulated, seed 1, in on-time destination-PB:
 | [mover-store.md](mover-store.md) | How a mover stores, lands and trusts data |
 | [true-complete.md](true-complete.md) | When "complete" was false, and when files were lost |
 | [site-work.md](site-work.md) | Local work in the order of its promises; measuring a site's speeds |
+| [lanes.md](lanes.md) | Filling long, fast links: lanes of many streams, worker processes, and speed tests |
 | [mover-links.md](mover-links.md) | Keeping links full, and within their budgets |
 | [mover-measuring.md](mover-measuring.md) | Noticing a loss that nobody declared |
 | [mover-cpu.md](mover-cpu.md) | Bytes for each CPU-second, against rclone; TLS on the socket itself |
