@@ -89,6 +89,7 @@ Simulated, seed 1, in on-time destination-PB:
 | [no-fault-search.md](no-fault-search.md) | Random legal use with no faults: what it found before and after |
 | [outside-check.md](outside-check.md) | An independent check of the promises |
 | [outside-check-apart.md](outside-check-apart.md) | That check widened, and on 16 separate machines with real power losses |
+| [independent-check-sites.md](independent-check-sites.md) | A check of the planning workers, shared bookings and live standbys, and the five defects that it found |
 
 ## Using it
 

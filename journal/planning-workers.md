@@ -65,6 +65,7 @@ its offers, which are half of a refusal's work. Nobody else's answers change, be
 A worker that dies has its search run elsewhere. A worker that hangs cannot be told from a slow one, and killing slow
 workers on a starved machine would only make it slower. So a searching worker reports every 0.2 s, and after a second of
 silence a second worker gets the same search. Whichever speaks first keeps it. Only after 15 s is the silent one killed.
+[An independent check](independent-check-sites.md) found three ways in which this still stopped answers.
 
 ## A drain
 

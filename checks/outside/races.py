@@ -58,15 +58,15 @@ class Race:
             ]
             for _ in range(self._dice.choice((2, 5, 12))):
                 await self._new_dataset()
-            term, idle = (await self._admin.status()).term, await self._largest_copies()
+            first_term, idle = (await self._admin.status()).term, await self._largest_copies()
             lanes: list[tuple[Callable[[], Awaitable[None]], float]] = [(self._submit, 0.5)] * 4
             lanes += [(self._burst, 10), (self._cancel, 0.4), (self._drain, 5)]
             lanes += [(self._drain, 5), (self._remove, 0.3), (self._clear, 6), (self._new_dataset, 6)]
             lanes += {"none": [], "workers": [(self._hurt_workers, 6)], "leader": [(self._kill_leader, 25)]}[faults]
             await asyncio.gather(*(self._repeat(act, gap_s, time.time() + seconds) for act, gap_s in lanes))
             await self._judge(idle)
-            if faults != "leader" and (await self._admin.status()).term != term:
-                self.wrong.append("the leader changed")
+            if faults != "leader":
+                await self._judge_leaders(first_term, may_resign=faults == "workers")
 
     async def _repeat(self, act: Callable[[], Awaitable[None]], max_gap_s: float, until_s: float) -> None:
         while time.time() < until_s:
@@ -171,6 +171,14 @@ class Race:
         questions = (Question(source="a", size_bytes=10**8, destinations=(site,), asap=True) for site in "bce")
         quotes = [await self._admin.quote(question) for question in questions]
         return [quote.promised.timestamp() - time.time() if quote.promised else 1e9 for quote in quotes]
+
+    async def _judge_leaders(self, first_term: int, *, may_resign: bool) -> None:
+        """The only good reason for a term to end is that its leader was left without planning workers."""
+        terms = {event.term async for event in self._admin.events() if event.term >= first_term}
+        logs = "".join(self._lab.layout.log(name).read_text() for name in self._lab.names.controllers)
+        for term in sorted(terms)[:-1]:
+            if not (may_resign and f"term {term} is over: this controller has no planning workers" in logs):
+                self.wrong.append(f"the leader of term {term} was deposed")
 
     async def _judge(self, idle: list[float]) -> None:
         last_s = time.time() + 1.5 * MAX_WITHIN_S + 5
