@@ -40,7 +40,7 @@ answered. Deadlines are 4 to 45 s, and one disk is small. No capacity is lost, s
 | workers, three to a controller, at first | 1 | 599 | nothing |
 | workers, two to a controller, at first | 1 | 495 | 42 calls unanswered |
 | the same, with 2 and 3 fixed | 2 | 542 | 47 calls unanswered |
-| the same, with all fixed | 2 | about 1,350 | no call unanswered; one change of leader (see 4) |
+| the same, with all fixed | 6 | 4,290 | no call unanswered; once the rule on leaders (see 4) |
 
 We had expected the first row to fail. It did not, because the leader puts every proposal through the checker again.
 
@@ -111,5 +111,6 @@ two of them left 14 calls unanswered in a failover. With two clusters on that ma
 
 ## Not checked
 
+No undeclared 40% loss hit a full link, so the rule on announcing one had no evidence. Nor was the limit of 1,000 tried with many tenants.
 The movers' storage faults, several movers at a site, buckets, floods without a token, and anything at full size. The phases
 `unheard`, `crews` and `leases`, the drills, and the check on 16 machines were not run.
