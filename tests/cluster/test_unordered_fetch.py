@@ -59,7 +59,7 @@ def test_a_site_gets_only_what_it_has_been_ordered_to_fetch(labs: Labs, movers: 
     assert what_a_gives(lab, "c", dataset) == {Refusal}
 
     request = lab.client.submit(Submission(dataset=dataset.id, destinations=("b",), within_s=600))
-    eventually(lambda: any(lab.layout.store("b").rglob(dataset.id)), 30, "the start of the copy")
+    eventually(lambda: (lab.layout.store("b") / "datasets" / dataset.id).exists(), 30, "the start of the copy")
     lab.daemons.kill("b")
     assert what_a_gives(lab, "b", dataset) == {Have, Frame}
     assert what_a_gives(lab, "c", dataset) == {Refusal}

@@ -25,6 +25,7 @@ from duecast.mover.storage.files import (
     delete_tree,
     evict,
     look_up,
+    make_folder,
     patiently,
     read_exactly,
     sync_path,
@@ -248,7 +249,7 @@ class ChunkSink:
             if len(self._files) >= MAX_OPEN_FILES:
                 self._sync_files()
             if path.parent not in (self._folder, *self._new_entries):
-                path.parent.mkdir(exist_ok=True)
+                make_folder(path.parent)
             if path.parent != self._folder or not look_up(path):
                 self._new_entries.add(path.parent)
             self._files[path] = _open_for_writing(path)
@@ -281,6 +282,8 @@ def _open_for_writing(path: Path) -> int:
     flags = os.O_WRONLY | os.O_CREAT | os.O_NOFOLLOW | os.O_NONBLOCK
     try:
         return os.open(path, flags, 0o600)
+    except FileExistsError:  # on a shared file system, another mover has created it at the same moment
+        pass
     except PermissionError:
         path.chmod(0o600)  # a landing that was cut short has made it read-only
     except OSError as error:

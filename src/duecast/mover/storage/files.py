@@ -129,6 +129,12 @@ def replace_file(path: Path, data: bytes) -> None:
     sync_path(path.parent)
 
 
+def make_folder(path: Path) -> None:
+    """It may be there already. A shared file system can say so, and still deny it for a moment when asked."""
+    with suppress(FileExistsError):
+        path.mkdir()
+
+
 def move_folder(
     source: Path | bytes, target: Path | bytes, source_in: int | None = None, target_in: int | None = None
 ) -> None:

@@ -109,18 +109,18 @@ class Keeper:
             self.take_in(copy)
             self.check_soon(copy)
 
-    def take_in(self, copy: Copy) -> None:
+    def take_in(self, copy: Copy, *, is_hearsay: bool = False) -> None:
         if copy not in self._freed:
             self.copies[copy.stored.dataset.id] = copy
-            self.refresh(copy)
+            self.refresh(copy, is_hearsay=is_hearsay)
 
-    def refresh(self, copy: Copy) -> None:
-        """Tells the core and the neighbours what a copy holds now."""
+    def refresh(self, copy: Copy, *, is_hearsay: bool = False) -> None:
+        """Tells the core and the neighbours what a copy holds now. What another mover has found, that one reports."""
         stored = copy.stored
         dataset = stored.dataset.id
         if self.copies.get(dataset) is not copy:
             return
-        stock = self.core.stocks.get(dataset)
+        stock = None if is_hearsay else self.core.stocks.get(dataset)
         if stock and (lost := stock.held & ~stored.held):
             self._note_loss(copy, lost)
         elif stock and stock.landed and not stored.landed:

@@ -168,6 +168,6 @@ class News:
         if known and known is not copy:
             keeper.forget(dataset)
         if copy:
-            keeper.take_in(copy)
+            keeper.take_in(copy, is_hearsay=True)
         if not was_changed and not (is_news and self._core.is_steward):
             self._changed.discard(dataset)

@@ -24,7 +24,7 @@ from duecast.model.chunks import Chunks, members, runs
 from duecast.mover.scheduler import give_way
 from duecast.mover.state_machine.suspects import Suspects
 from duecast.mover.storage.chunks import ChunkSink, Staging, headers_of, read_header
-from duecast.mover.storage.files import FILE, evict, look_up, opened, sync_path, write_all
+from duecast.mover.storage.files import FILE, evict, look_up, make_folder, opened, sync_path, write_all
 from duecast.mover.storage.interface import Overtaken
 
 _STAGING, _MARKS = "staging-", "marks"
@@ -104,7 +104,7 @@ class Parts:
         path = self.staging.folder / _MARKS / self._mover
         try:
             if not self._has_own_marks:
-                path.parent.mkdir(exist_ok=True)
+                make_folder(path.parent)
             with opened(path, os.O_WRONLY | os.O_CREAT) as file:
                 for first, end in runs(chunks):
                     write_all(file, b"\1" * (end - first), first)
