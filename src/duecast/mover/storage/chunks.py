@@ -15,7 +15,7 @@ from typing import NamedTuple, Protocol
 
 from blake3 import blake3
 
-from duecast.dataset.blocks import FIRST_LARGE, LISTING, PACK, Block
+from duecast.dataset.blocks import BLOCK_BYTES, FIRST_LARGE, LISTING, PACK, Block
 from duecast.dataset.listing import Kind, Layout, read_listing
 from duecast.dataset.manifest import Chunk
 from duecast.model.errors import Invalid
@@ -168,7 +168,7 @@ class ChunkSink:
         self._blocks: list[Block] | None = None
         """Those still to come, the next one last. None until the header is known."""
         self._buffer, self._filled_bytes = bytearray(), 0
-        self._files: dict[Path, int] = {}
+        self._files: dict[tuple[Path, int], int] = {}
         """Each stays open until it is synced: only a descriptor that wrote is sure to hear of a failure."""
         self._new_entries = {staging.folder}
 
@@ -222,7 +222,7 @@ class ChunkSink:
                 raise Damaged("it does not match its hash")
             rest = data
             for path, start, length in self._staging.ranges(*block[:3]):
-                file = self._open(path)
+                file = self._open(path, os.O_DSYNC if self._shares_a_page(block) else 0)
                 with self._unless_landed(file, block.part):
                     write_all(file, rest[:length], start)
                 rest = rest[length:]
@@ -244,16 +244,21 @@ class ChunkSink:
                     os.fchmod(file, entry.mode)
                     os.utime(file, ns=(entry.mtime_ns, entry.mtime_ns))
 
-    def _open(self, path: Path) -> int:
-        if path not in self._files:
+    def _shares_a_page(self, block: Block) -> bool:
+        """With another machine's chunk. Linux's NFS client may write back all of a cached page, except with O_DSYNC."""
+        is_at_an_end = block.offset % BLOCK_BYTES or not self._blocks
+        return self._shared_layout is not None and block.part >= FIRST_LARGE and bool(is_at_an_end)
+
+    def _open(self, path: Path, flags: int = 0) -> int:
+        if (path, flags) not in self._files:
             if len(self._files) >= MAX_OPEN_FILES:
                 self._sync_files()
             if path.parent not in (self._folder, *self._new_entries):
                 make_folder(path.parent)
             if path.parent != self._folder or not look_up(path):
                 self._new_entries.add(path.parent)
-            self._files[path] = _open_for_writing(path)
-        return self._files[path]
+            self._files[path, flags] = _open_for_writing(path, flags)
+        return self._files[path, flags]
 
     def _sync_files(self) -> None:
         for file in self._files.values():
@@ -277,9 +282,9 @@ class ChunkSink:
             raise
 
 
-def _open_for_writing(path: Path) -> int:
+def _open_for_writing(path: Path, flags: int) -> int:
     """Whatever has taken the file's place is deleted, since only the store has any business in that folder."""
-    flags = os.O_WRONLY | os.O_CREAT | os.O_NOFOLLOW | os.O_NONBLOCK
+    flags |= os.O_WRONLY | os.O_CREAT | os.O_NOFOLLOW | os.O_NONBLOCK
     try:
         return os.open(path, flags, 0o600)
     except FileExistsError:  # on a shared file system, another mover has created it at the same moment
