@@ -121,6 +121,7 @@ def receive(folder: Path, runs: str) -> None:
                     break
         print(*(event.detail for event in client.events()), sep="\n", flush=True)
         for run in range(int(runs)):
+            time.sleep(15)  # so that a second speed test does not run beside the plain streams
             plain = plain_bps(split_address(cluster.mover_addresses["a"])[0])
             own, shown = copy(client, folder, f"run-{run}"), [link.shown_bps for link in client.status().links]
             print(

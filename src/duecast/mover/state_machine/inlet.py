@@ -160,7 +160,9 @@ class Inlet:
     def piece(self, size_bytes: int, sent_s: float, arrived_s: float, *, held_up: bool) -> None:
         self.slot_bytes += size_bytes
         self.count_for_test(size_bytes, arrived_s)
-        if arrived_s < self.ramp_until_s:
+        # A lane can carry only its part of a link, and a speed test asks for more than is known to be there.
+        has_idle_lanes = self.width > 1 and len({claim.lane for claim in self.claims.values()}) < self.width
+        if arrived_s < self.ramp_until_s or has_idle_lanes or (self.speed_test and self.owes_test):
             self.meter.distrust(arrived_s)
         # On many streams pieces overlap, and wait for each other's lost packets. That is no queue, unless it is longer.
         slack_s = self.round_trip_s + 2 * self._timing.piece_s if self.is_striped and not held_up else 0.0
@@ -233,9 +235,9 @@ class Inlet:
         self.pinged_s = now_s
         if self.cancelled:
             self.cancelled, self._flushing_s = False, now_s
-        if not self.claims:
+        if not self.claims and not (self.speed_test and self.owes_test):
             self._quiet_pings_s.append(now_s)
-            self.draining = False
+        self.draining &= bool(self.claims)
         return Ping(now_s)
 
     def pong(self, pong: Pong, now_s: float) -> None:
@@ -256,7 +258,12 @@ class Inlet:
 
     def probe(self, slot: int) -> Probe | None:
         """Once a slot, and again whenever the rate has risen."""
-        if not self.probing or not self.rate_bps or self.probed_slot == slot:
+        if (
+            not self.probing
+            or not self.rate_bps
+            or self.probed_slot == slot
+            or (self.is_fast and not self.round_trip_s)
+        ):
             return None
         self.probed_slot = slot
         self._probe = Probe(min(self.pull.probe_bps, math.ceil(self.rate_bps * self._timing.probe_gain)))

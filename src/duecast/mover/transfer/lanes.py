@@ -2,8 +2,8 @@
 
 One TCP stream cannot fill a long path, since a stock kernel lets it have only a few megabytes in flight. Nor may each
 stream carry a chunk of its own, for then a chunk would take many times as long as the plan allows. So a lane carries
-one chunk at a time, in numbered frames, each on whichever stream is free. Both ends keep one frame for each stream, and
-that is all the memory that a lane needs. A worker blocks on the store, but never on a single stream.
+one chunk at a time, in numbered frames, each on whichever stream is free. The ends keep a few frames for each stream,
+and that is all the memory that a lane needs. A worker never blocks on a single stream.
 """
 
 import math
@@ -39,6 +39,8 @@ MAX_COMMITS = 64
 """With this many chunks waiting to be synced, a lane is not read until the disk has caught up."""
 MAX_READS, MAX_DROPPED_READS = 64, 4
 """A read cannot be stopped. With so many of a dataset still under way for asks that were dropped, it is refused."""
+MAX_FRAMES_AHEAD = 8
+"""How far a stream is read while another is late. One that is not read loses its speed, and is slow to regain it."""
 SCRATCH_BYTES = 16 << 20
 _HEADER_BYTES = FRAME_HEADER.size
 _NOT_NOW = ssl.SSLWantReadError, ssl.SSLWantWriteError
@@ -165,6 +167,7 @@ class _Stream:
         self.start = self.end = 0
         """The part of the buffer that has yet to be written, or read."""
         self.frame: Frame | None = None
+        self.frames_ahead = 0
 
     def make_room(self, size_bytes: int) -> None:
         """A slow link has small frames, and so small buffers."""
@@ -386,7 +389,14 @@ class SendingLane(_Lane):
 
     def _write_more(self, limit_s: float | None) -> None:
         for stream in self._wait(limit_s):
-            self._write(stream)
+            if stream.start < stream.end:
+                self._write(stream)
+            else:
+                self._set_free(stream)
+
+    def _set_free(self, stream: _Stream) -> None:
+        self._poll.modify(stream.descriptor, 0)
+        self._free.append(stream)
 
     def _write(self, stream: _Stream) -> None:
         try:
@@ -396,8 +406,10 @@ class SendingLane(_Lane):
             self._poll.modify(stream.descriptor, select.POLLOUT)
         else:
             stream.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, 0)
-            self._poll.modify(stream.descriptor, 0)
-            self._free.append(stream)
+            if len(self._streams) == 1:
+                self._set_free(stream)
+            else:  # a slow one gets its next frame only when it has sent most of this, or all would wait for it
+                self._poll.modify(stream.descriptor, select.POLLOUT)
 
     def _report(self, *, finished: bool) -> None:
         wires = [stream.wire for stream in self._streams.values()]
@@ -448,7 +460,8 @@ class ReceivingLane(_Lane):
         self._arrivals, self._is_shared = {} if shared is None else shared, shared is not None
         self._expected: dict[int, Expect] = {}
         self._latest_serial = -1
-        self._whole: dict[int, _Stream] = {}  # by the number of the frame that each holds
+        self._whole: dict[int, tuple[Frame, memoryview, _Stream]] = {}  # by their numbers
+        self._spare: list[memoryview] = []
         self._piece_bytes = 0
         self._piece_serial = -1
 
@@ -475,16 +488,19 @@ class ReceivingLane(_Lane):
         ready = list(self._streams.values())
         for stream in ready:
             self._begin_frame(stream)
+            self._poll.modify(stream.descriptor, select.POLLIN)
         heard_s, told_s, waited_s = time.monotonic(), -math.inf, 0.0
         while True:
             for stream in ready:
                 self._read(stream)
-            while holder := self._whole.pop(self._frames % 2**32, None):
-                self._deliver(holder)
-                self._begin_frame(holder)
-                self._read(holder)
-                if time.monotonic() - told_s > tick_s:
+            for _ in self._streams:
+                if not (whole := self._whole.pop(self._frames % 2**32, None)):
                     break
+                frame, buffer, stream = whole
+                self._deliver(frame, buffer[: frame.size_bytes])
+                self._spare.append(buffer)
+                stream.frames_ahead -= 1
+                self._poll.modify(stream.descriptor, select.POLLIN)
             now_s = time.monotonic()
             heard_s = now_s if ready else heard_s
             if now_s - told_s >= tick_s:
@@ -494,17 +510,17 @@ class ReceivingLane(_Lane):
                 told_s, waited_s = now_s, 0.0
             if not ready and now_s - heard_s > tick_s:
                 self._scratch.close()
+                del self._spare[1:]
             is_active = self._expected or self._scratch.file
             has_next = self._frames % 2**32 in self._whole
-            if len(self._whole) == len(self._streams) and not has_next:
+            if len(self._whole) == MAX_FRAMES_AHEAD * len(self._streams) and not has_next:
                 raise Invalid("frame", "is out of order")
             ready = self._wait(0.0 if has_next else told_s + tick_s - now_s if is_active else None)
             waited_s += time.monotonic() - now_s
 
     def _begin_frame(self, stream: _Stream) -> None:
-        stream.make_room(_HEADER_BYTES)
+        stream.buffer = self._spare.pop() if self._spare else memoryview(bytearray(_HEADER_BYTES))
         stream.frame, stream.start, stream.end = None, 0, _HEADER_BYTES
-        self._poll.modify(stream.descriptor, select.POLLIN)
 
     def _read(self, stream: _Stream) -> None:
         """As far as the end of one frame."""
@@ -525,13 +541,16 @@ class ReceivingLane(_Lane):
             stream.make_room(frame.size_bytes)
             stream.start, stream.end = 0, frame.size_bytes
             return self._read(stream)
-        if self._whole.setdefault(stream.frame.number, stream) is not stream:
+        if stream.frame.number in self._whole:
             raise Invalid("frame", "came twice")
-        return self._poll.modify(stream.descriptor, 0)
+        self._whole[stream.frame.number] = stream.frame, buffer, stream
+        stream.frames_ahead += 1
+        if stream.frames_ahead == MAX_FRAMES_AHEAD:
+            self._poll.modify(stream.descriptor, 0)
+        return self._begin_frame(stream)
 
-    def _deliver(self, stream: _Stream) -> None:
-        frame, arrived_s, whole = stream.frame, time.monotonic(), None
-        assert frame
+    def _deliver(self, frame: Frame, data: memoryview) -> None:
+        arrived_s, whole = time.monotonic(), None
         self._frames += 1
         self._take_messages()
         while self._latest_serial < frame.serial < TEST_LOAD:  # the frame has overtaken its Expect
@@ -540,9 +559,9 @@ class ReceivingLane(_Lane):
                 raise Invalid("frame", "was not asked for")
             self._take_messages()
         if frame.serial == TEST_LOAD:
-            self._scratch.write(stream.buffer[: frame.size_bytes])
+            self._scratch.write(data)
         elif expected := self._expected.get(frame.serial):
-            whole = self._write(expected, stream.buffer[: frame.size_bytes], frame)
+            whole = self._write(expected, data, frame)
         self._piece_bytes = frame.size_bytes + (self._piece_bytes if frame.serial == self._piece_serial else 0)
         self._piece_serial = -1 if frame.ends_piece else frame.serial
         if frame.ends_piece:
