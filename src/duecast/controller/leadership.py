@@ -57,7 +57,7 @@ class Leadership:
             try:
                 self.serving = True
                 tasks.create_task(self._watch_lease())
-                self.movers.lead(self.term, self._report)
+                self.movers.lead(self.term, self._report, self._disconnected)
                 tasks.create_task(self._metrics.tell_load(self.cluster.settings.slot_s))
                 core = await self._take_over(core)
                 for loop in self.scheduler.run(core), self.commits.run(core), self._tick(core):
@@ -107,6 +107,10 @@ class Leadership:
                 self.scheduler.look_for_work()
         finally:
             self.commits.stop()
+
+    def _disconnected(self, site: str, mover: str) -> None:
+        if self._core:
+            self._core.disconnected(site, mover, self.clock.now_s())
 
     async def _report(self, inventory: Inventory) -> bool:
         self.clock.vote(inventory.site, inventory.clock_s)

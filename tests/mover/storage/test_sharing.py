@@ -167,6 +167,23 @@ def test_a_steward_that_freezes_in_a_removal_cannot_take_the_replica_that_its_su
     assert again.stored.landed
 
 
+def test_two_stewards_that_sweep_one_removed_replica_put_none_of_it_back(
+    site: Site, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def lose_a_race(*_: object) -> None:
+        raise FileNotFoundError
+
+    store, copy = site.steward()
+    assert fill(copy, site.original).land(1.0)
+    store.remove(copy)
+    with monkeypatch.context() as patch:
+        patch.setattr(disk, "prune", lose_a_race)
+        store.sweep()
+    assert not any((site.folder / "replicas").iterdir())
+    store.sweep()
+    assert not any((site.folder / "removed").iterdir())
+
+
 def test_a_steward_with_older_orders_shuts_nobody_out(site: Site) -> None:
     (late, _), (store, copy) = site.mover(), site.steward()
     with pytest.raises(Overtaken):

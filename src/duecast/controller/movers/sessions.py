@@ -69,6 +69,7 @@ class Sessions:
         """For each mover, the session on which it reports to this controller as its leader."""
         self._report: Report | None = None
         self._term: Term | None = None
+        self._disconnected: Callable[[str, str], None] = lambda site, mover: None
         self._unsent = 0
 
     def __len__(self) -> int:
@@ -88,9 +89,9 @@ class Sessions:
         for session in self._all:
             session.wake.set()
 
-    def lead(self, term: Term, report: Report) -> None:
+    def lead(self, term: Term, report: Report, disconnected: Callable[[str, str], None]) -> None:
         """Invites every mover unasked, since one whose leader is frozen has not noticed yet."""
-        self._term = term
+        self._term, self._disconnected = term, disconnected
         self.follow(report)
 
     def reset(self) -> None:
@@ -138,6 +139,7 @@ class Sessions:
             self._all.remove(session)
             if self._is_led(session):
                 del self._leading[mover]
+                self._disconnected(site, mover)
 
     def _is_led(self, session: _Session) -> bool:
         return self._leading.get(session.mover) is session

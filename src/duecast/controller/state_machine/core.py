@@ -310,6 +310,10 @@ class Core:
         if was_down or change.lost or change.regained or may_explain or remeasured:
             self._replanner.note_fault(change.lost)
 
+    def disconnected(self, site: str, mover: str, now_s: float) -> None:
+        """The mover's session with this leader has ended."""
+        self._rosters.note_disconnection(self._number[site], mover, now_s)
+
     def tick(self, now_s: float, delay_s: float = 0.0) -> None:
         """`delay_s` is how long it may take until users hear what is decided now."""
         self.planner.advance(now_s)

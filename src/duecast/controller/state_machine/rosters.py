@@ -253,6 +253,12 @@ class Rosters:
             del roster.joining[mover]
             self._seat(site, (*roster.members, mover))
 
+    def note_disconnection(self, site: int, mover: str, now_s: float) -> None:
+        """Its process has probably ended, so it is not waited for as long as one that is merely silent."""
+        if roster := self.by_site.get(site):
+            reports = roster.reports[mover]
+            reports.heard_s = min(reports.heard_s, now_s - self._away_s)
+
     def remove_silent(self, now_s: float) -> None:
         """Silence counts only while another of the site's movers is heard."""
         passed_s, self._checked_s = now_s - self._checked_s, now_s

@@ -450,13 +450,19 @@ class DiskStore:
         for replica in [path for path in folder.iterdir() if path.name.startswith(REMOVED)] if is_folder else ():
             name = replica.name.removeprefix(REMOVED)
             displacer, home = self._displacer(name), self._folder / "replicas" / name
-            with suppress(Invalid, FileNotFoundError):  # with no manifest, nothing is known to be the store's
+            try:
                 manifest = decode_manifest((folder / "manifest").read_bytes(), folder.name.partition(".")[0])
                 prune(replica, folder / "listing", manifest.layout, displacer)
+            except (Invalid, FileNotFoundError) as error:  # with no manifest, nothing is known to be the store's
+                is_described = look_up(folder / "manifest") and look_up(folder / "listing")
+                if self.is_shared and is_described and isinstance(error, FileNotFoundError):
+                    return  # a former steward is deleting there too, so what is left is not yet only the users'
+            if not self._may_delete:
+                return
             if look_up(replica) and look_up(home):
                 displacer.take(replica)
             elif look_up(replica):
-                move_folder(replica, home)
+                move_folder(replica, self._through_fence(home))
                 sync_path(home.parent)
                 self._notices.append(
                     f"{name} is removed, but its folder stays: Duecast did not write all that is in it"
