@@ -59,6 +59,7 @@ Simulated, seed 1, in on-time destination-PB:
 | | |
 |---|---|
 | [mover-store.md](mover-store.md) | How a mover stores, lands and trusts data |
+| [dataset-format.md](dataset-format.md) | Blocks with hashes of their own; publishing, verifying and landing on all cores |
 | [true-complete.md](true-complete.md) | When "complete" was false, and when files were lost |
 | [site-work.md](site-work.md) | Local work in the order of its promises; measuring a site's speeds |
 | [lanes.md](lanes.md) | Filling long, fast links: lanes of many streams, worker processes, and speed tests |

@@ -1,5 +1,7 @@
 # 200 TB, in millions of files
 
+This is about the first format. [Its successor](dataset-format.md) was measured again.
+
 A dataset has at most 65,536 chunks, so at 200 TB the default chunk of 1 GB grows to 3.05 GB. File names travel inside
 the chunks, and the controller knows neither them nor any hash. That should keep every message small, but we had only
 argued it. `python -m bench.huge` measures it. All figures are single runs, at loads of 35 to 60.
