@@ -320,7 +320,8 @@ class Keeper:
             if not self.core.may_delete:
                 raise Overtaken(errno.EINTR, "another mover is the steward")
             self.store.remove(copy)
-            self.record.dropped(dataset.id, copy.stored.held)
+            # In a shared store, others may have added chunks since the last look.
+            self.record.dropped(dataset.id, dataset.whole if self.core.shares_store else copy.stored.held)
         except Overtaken:
             self._freed.discard(copy)  # it is still there, and is the new steward's to remove
         except OSError as error:
