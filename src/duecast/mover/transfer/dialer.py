@@ -29,7 +29,7 @@ class Dialer:
 
     def terms(self, peer: str) -> Terms:
         cluster, settings = self._cluster, self._cluster.settings
-        times = Timing(settings).tick_s, settings.silence_s
+        times = Timing(settings).piece_s, Timing(settings).tick_s, settings.silence_s
         return Terms(cluster.certificates, self._site, cluster.site_of(peer), *times, cluster.store_of(self.mover))
 
     async def streams(self, messages: ClientWebSocketResponse, preface: bytes, count: int) -> list[socket.socket]:

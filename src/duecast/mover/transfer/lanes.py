@@ -41,6 +41,8 @@ MAX_READS, MAX_DROPPED_READS = 64, 4
 """A read cannot be stopped. With so many of a dataset still under way for asks that were dropped, it is refused."""
 MAX_FRAMES_AHEAD = 8
 """How far a stream is read while another is late. One that is not read loses its speed, and is slow to regain it."""
+WAKES_PER_PIECE = 8
+"""On a slow link, waking for every packet would cost more than all else that a receiving lane does."""
 SCRATCH_BYTES = 16 << 20
 _HEADER_BYTES = FRAME_HEADER.size
 _NOT_NOW = ssl.SSLWantReadError, ssl.SSLWantWriteError
@@ -53,6 +55,7 @@ class Terms(NamedTuple):
     site: str
     neighbour: str
     """A site."""
+    piece_s: float
     tick_s: float
     silence_s: float
     store: Path
@@ -515,6 +518,8 @@ class ReceivingLane(_Lane):
             has_next = self._frames % 2**32 in self._whole
             if len(self._whole) == MAX_FRAMES_AHEAD * len(self._streams) and not has_next:
                 raise Invalid("frame", "is out of order")
+            if self._is_shared and len(self._streams) == 1 and ready and ready[0].frame:
+                time.sleep(self._terms.piece_s / WAKES_PER_PIECE)
             ready = self._wait(0.0 if has_next else told_s + tick_s - now_s if is_active else None)
             waited_s += time.monotonic() - now_s
 
