@@ -51,7 +51,7 @@ def test_a_link_that_fell_short_is_tested_again_and_a_worse_result_takes_nothing
     show(stage, 0.1)
     assert not [event for event in stage.events if "fell" in event.detail]
     stage.wait(2 * stage.settings.slot_s)
-    show(stage, 0.95)
+    show(stage, 1.0)
     assert rate_at(stage.core.planner.timetable.rates[0], stage.now_s) == RATE_BPS
     stage.wait(10 * stage.settings.slot_s)
     assert not stage.orders["b"].pulls[0].speed_test

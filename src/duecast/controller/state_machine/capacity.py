@@ -20,8 +20,10 @@ DAY_S = 86400
 SURE_LOSS = 0.85
 """A measurement below this share of the declared rate lowers it. A smaller loss cannot be told from noise."""
 SURE_GAIN = 1.1
-PASSED = 0.93
-"""A speed test that shows this share of a link's rate has shown all of it. Of less, this share is relied on."""
+RELIED_ON = 0.85
+"""Of what a link has carried in a speed test that it did not pass. At its limit, a path varies by this much."""
+SURE_IMPROVEMENT = 1.25
+"""A later test must be this much better to count, or promises would come to rest on the link's luckiest moment."""
 MAX_RETEST_DOUBLINGS = 8
 """A link that falls short is tested again after one slot, then after two, and so on."""
 
@@ -76,7 +78,7 @@ class LinkRecord(Struct, frozen=True):
         """They need not keep the margin that promises do, nor any bound while they are testing it."""
         shown_bps = self.tested.shown_bps
         return replace(
-            self, tested=Tested(None if self.tested.running_bps or not shown_bps else int(shown_bps / PASSED))
+            self, tested=Tested(None if self.tested.running_bps or not shown_bps else int(shown_bps / RELIED_ON))
         )
 
     def with_declaration(self, new: Declaration, nominal_bps: int, now_s: float, *, failure: bool) -> "LinkRecord":
@@ -302,10 +304,11 @@ class Capacity:
 
     def _conclude(self, link: int, result: SpeedTestResult, rate_bps: int, now_s: float) -> Tested:
         tested = self.record(link).tested
-        rate_bps, passed = min(rate_bps, tested.running_bps), result.share >= PASSED
-        shown_bps = max(tested.shown_bps or 0, rate_bps if passed else int(rate_bps * result.share * PASSED))
-        if passed:
-            return Tested(shown_bps, tested.number)
+        rate_bps, shown_bps = min(rate_bps, tested.running_bps), tested.shown_bps or 0
+        if result.share == 1:
+            return Tested(max(shown_bps, rate_bps), tested.number)
+        if (sure_bps := int(rate_bps * result.share * RELIED_ON)) > SURE_IMPROVEMENT * shown_bps:
+            shown_bps = sure_bps
         if shown_bps != tested.shown_bps:
             detail = (
                 f"link {self._backbone.describe(link)} has shown {format_rate(shown_bps)} of {format_rate(rate_bps)}"

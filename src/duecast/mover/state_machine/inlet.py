@@ -18,6 +18,8 @@ LOSS = 0.85
 """A link is reported when it carries less than this share of its declared rate."""
 SLOW = 0.92
 """Below this share it is worth one round trip of idleness to find out why."""
+SLOW_WHEN_STRIPED = 0.5
+"""The same for a link of many streams, whose lanes run dry one by one, and then start slowly."""
 CRAWLING = 0.25
 """When its path grows longer, a connection under BBR stays below this share for ten seconds. A new one does not."""
 RECOVERED = 0.9
@@ -28,8 +30,8 @@ MAX_FILLERS = 1 << 14
 STREAM_BYTES = 10**6
 """What one stream is expected to have in flight. A stock kernel allows it three times as much, and it needs that room:
 while one stream waits for a lost packet, the others of its lane are not read."""
-RAMP_ROUND_TRIPS = 12
-"""TCP's slow start takes this long to reach STREAM_BYTES, also after a pause. Until then a link shows nothing."""
+RAMP_ROUND_TRIPS = 20
+"""Handshakes and slow start take this long to reach STREAM_BYTES. Until then a link shows nothing."""
 MIN_ASKS = 64
 """A link may always have this many under way, however small they are."""
 
@@ -61,7 +63,7 @@ class Inlet:
         self.claims: dict[int, Claim] = {}
         self.slot_bytes = 0
         """Payload received in this slot."""
-        self._debt_bytes, self._debt_s = 0.0, now_s
+        self._debt_bytes, self._debt_s, self._sound_s = 0.0, now_s, now_s
         self._drained_s = self._renewed_s = self.ramp_until_s = -math.inf
         self.reset(connected=False)
 
@@ -273,10 +275,13 @@ class Inlet:
         """Drains a link that seems slow, or returns True if it needs a new connection. Each once a slot at most."""
         hint_bps, pace_bps = self.meter.hint_bps(now_s) or math.inf, 8 * self.bytes_per_s
         outgrown = hint_bps < SLOW * pace_bps and any(2 * lane.streams <= self.streams for lane in self.lanes.values())
-        if (outgrown or hint_bps < CRAWLING * pace_bps) and now_s - self._renewed_s > self._settings.slot_s:
+        self._sound_s = self._sound_s if outgrown or hint_bps < CRAWLING * pace_bps else now_s
+        # A lane of many streams stands still whenever one of them times out, and has whole chunks to lose.
+        patience_s, slow = (self._timing.measure_s / 2, SLOW_WHEN_STRIPED) if self.is_striped else (0.0, SLOW)
+        if now_s - self._sound_s > patience_s and now_s - self._renewed_s > self._settings.slot_s:
             self._renewed_s = self._drained_s = now_s
             return True
-        if hint_bps < SLOW * pace_bps and now_s - self._drained_s > self._settings.slot_s:
+        if hint_bps < slow * pace_bps and now_s - self._drained_s > self._settings.slot_s:
             self.draining, self._drained_s = True, now_s
         return False
 

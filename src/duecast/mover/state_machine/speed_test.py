@@ -12,7 +12,7 @@ from collections import Counter
 SETTLING_S = 0.25
 MIN_SPAN_S, SPAN_ROUND_TRIPS = 1.0, 8
 MAX_SPANS, COUNTED_SPANS = 6, 3
-WHOLE = 0.95
+WHOLE = 0.96
 
 
 class SpeedTest:
