@@ -1,13 +1,14 @@
 """Shows how much of its rate a link and the movers at its ends can carry, before anything is promised on it.
 
 The sender fills the link's idle time, within its rate, with a load that both ends treat as they would a chunk: it is
-hashed, encrypted, hashed again, written and synced. Chunks that cross meanwhile count too. The test ends with the first
-span that shows the whole rate. Otherwise it goes on, since TCP overshoots a narrow path at first, and needs seconds to
-settle, and the later spans count.
+hashed, encrypted, hashed again, written and synced. Chunks that cross meanwhile count too. The test ends as soon as its
+latest spans show the whole rate. Otherwise it goes on for a while, since TCP overshoots a narrow path at first, and
+needs seconds to settle.
 """
 
 import math
 from collections import Counter
+from statistics import fmean
 
 SETTLING_S = 0.25
 MIN_SPAN_S, SPAN_ROUND_TRIPS = 1.0, 8
@@ -29,10 +30,8 @@ class SpeedTest:
         """Of the link's rate. None until the test has ended."""
         spans = range(min(self._span_at(now_s), MAX_SPANS))
         shares = [self._span_bytes[span] / self.bytes_per_s / self._span_s for span in spans]
-        # What a stall has held back arrives all at once, so after the first span it takes two to prove anything.
-        if shares and min(shares[-2:]) >= WHOLE:
-            return 1.0
-        return min(1.0, sum(shares[-COUNTED_SPANS:]) / COUNTED_SPANS) if len(shares) == MAX_SPANS else None
+        share = fmean(shares[-COUNTED_SPANS:] or [0.0])
+        return 1.0 if share >= WHOLE else share if len(shares) == MAX_SPANS else None
 
     def _span_at(self, time_s: float) -> int:
         return math.floor((time_s - self._from_s) / self._span_s)
