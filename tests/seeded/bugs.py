@@ -257,7 +257,7 @@ BUGS = {
         "_obeying",
         lambda real, pairs, site: (2**62, 0),
         ("movers share a link's budget",),
-        "machines cut_off_machine",
+        "machines cut_off_pair",
     ),
     "a new leader forgets the shares": Bug(
         Pairs, "apply", lambda real, pairs, changes: None, ("a standby has the leader's state",), "machines"
@@ -267,7 +267,7 @@ BUGS = {
         "adopt",
         lambda real, core, orders, now_s, **options: real(core, replace(orders, incarnation=""), now_s, **options),
         ("movers share a link's budget",),
-        "machines freeze_mover",
+        "machines freeze_pair",
     ),
     "a mover that is lost keeps its chunks": Bug(
         Rosters, "remove_silent", lambda real, rosters, now_s: None, ("a lost mover is replaced",), "machines crash"

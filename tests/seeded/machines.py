@@ -1,7 +1,7 @@
 """Trials in which sites have several movers, each on a machine that fails by itself."""
 
 from collections import defaultdict
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from functools import partial
 from random import Random
 
@@ -103,7 +103,7 @@ class SiteChecker(Checker):
 
     def _is_cut_off(self, mover: str) -> bool:
         """From the controllers, now or lately. A real one would reach them through its neighbours."""
-        return self._world.now_s < self._world.cut_off_until_s[mover]
+        return self._site_of[mover] in self._several and self._world.now_s < self._world.cut_off_until_s[mover]
 
     def _store_of(self, mover: str) -> str:
         return mover if self._site_of[mover] in self._relays else self._site_of[mover]
@@ -192,7 +192,13 @@ class MachinesCluster(Cluster):
 class MachineFaults(Faults):
     def __init__(self, cluster: Cluster, users: Users, only: str | None) -> None:
         super().__init__(cluster, users, (only or "").removeprefix(MACHINES).strip() or None)
-        own = [self._crash, self._freeze_mover, self._cut_off_machine, self._cut_machine_from_neighbours]
+        own: list[Callable[[], None]] = [
+            self._crash,
+            self._freeze_mover,
+            self._cut_off_machine,
+            self._cut_machine_from_neighbours,
+        ]
+        own += [self._freeze_pair, self._cut_off_pair]
         others = [self._failover, self._freeze_leader, self._reset_connection, self._declared_loss, self._cut_link]
         others += [self._lose_ledger, self._flip_bit, self._garble_control]
         if only == MACHINES:
@@ -224,9 +230,26 @@ class MachineFaults(Faults):
             states = {each.name: each.state for each in view.movers}
             checker.require(states.get(mover.name, "away") == "away", "a lost mover is replaced", mover.name)
 
-    def _cut_off_machine(self) -> None:
+    def _pair(self) -> tuple[str, str]:
+        mover = self._site()
+        return mover, self._rng.choice(list(self._world.peers[self._world.site_of[mover]]))
+
+    def _freeze_pair(self) -> None:
+        """Both wake at once, so that neither end's new orders hold the other back."""
+        frozen_s = self._rng.uniform(1, 3) * self._world.settings.silence_s
+        for mover in (self._cluster.movers[name] for name in self._pair()):
+            if end := self._begin("mover frozen", mover.name):
+                mover.freeze()
+                self._world.after(frozen_s, mover.wake)
+                self._world.after(frozen_s, end)
+
+    def _cut_off_pair(self) -> None:
+        for mover in self._pair():
+            self._cut_off_machine(mover)
+
+    def _cut_off_machine(self, name: str | None = None) -> None:
         """It loses the controllers, and goes on with its neighbours by its old orders."""
-        mover, world = self._site(), self._world
+        mover, world = name or self._site(), self._world
 
         def mended(end: Action) -> None:
             world.cut_off_until_s[mover] = world.now_s + SETTLING_S
