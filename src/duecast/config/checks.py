@@ -66,6 +66,8 @@ def _check_movers(file: ClusterFile) -> None:
         for number, mover in enumerate(site.movers):
             field = f"sites[{index}].movers[{number}]"
             split_address(mover.address, f"{field}.address")
+            if mover.store is not None and not site.relay:
+                raise Invalid(f"{field}.store", "only a relay's movers can have stores of their own")
             if mover.name in names or not re.fullmatch(NAME_PATTERN, mover.name):
                 raise Invalid(f"{field}.name", f"{mover.name!r} is a site's or another mover's, or is not a plain name")
             names.add(mover.name)

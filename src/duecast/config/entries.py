@@ -82,7 +82,7 @@ class MoverEntry(_Entry, frozen=True):
     name: str
     address: str
     store: str | None = None
-    """Where it finds the site's store, or at a relay its own, if not at the site's path."""
+    """At a relay: its own store, if that is not at the site's path."""
     link_hosts: dict[str, str] = {}
     """Where each of these neighbours reaches it, if not at the host of its address."""
 
