@@ -5,6 +5,7 @@ import os
 import select
 import signal
 import socket
+import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
@@ -12,7 +13,7 @@ from functools import partial
 import psutil
 import pytest
 
-from duecast.mover.workers import Channel, Workers
+from duecast.mover.workers import BEAT_S, MAX_MISSED_BEATS, Channel, Workers
 from tests.mover.rig import until
 
 
@@ -37,6 +38,25 @@ def test_a_killed_process_fails_its_own_call_and_no_other(workers: Workers) -> N
     idle = psutil.Process(workers.call(os.getpid))
     idle.kill()
     assert workers.call(os.getpid) != idle.pid
+
+
+def test_a_frozen_process_holds_up_no_call_for_ever(workers: Workers, monkeypatch: pytest.MonkeyPatch) -> None:
+    idle = psutil.Process(workers.call(os.getpid))
+    threads, limit_s = ThreadPoolExecutor(1), 30
+    idle.suspend()
+    assert threads.submit(workers.call, os.getpid).result(limit_s) != idle.pid
+    server = psutil.Process(workers.call(os.getppid))
+    with pytest.raises(ChildProcessError):
+        threads.submit(workers.call, partial(signal.raise_signal, signal.SIGSTOP)).result(limit_s)
+    server.suspend()
+    with monkeypatch.context() as patch, pytest.raises(ChildProcessError):
+        patch.setattr("duecast.mover.workers.MAX_STARTING_BEATS", 1)
+        threads.submit(workers.call, os.getpid).result(limit_s)
+    assert workers.call(os.getppid) != server.pid
+
+
+def test_a_call_may_wait_long_for_its_disk(workers: Workers) -> None:
+    workers.call(partial(time.sleep, (MAX_MISSED_BEATS + 2) * BEAT_S))
 
 
 def echo(channel: Channel, sockets: list[socket.socket]) -> None:

@@ -138,6 +138,25 @@ class _Beat(NamedTuple):
     pid: int
 
 
+class _Pulse:
+    """Counts the beats that a process misses, and not the time, since the whole mover may have stood still."""
+
+    def __init__(self, kill_server: Callable[[], None]) -> None:
+        self._kill_server, self._pid, self.missed = kill_server, 0, 0
+
+    def hear(self, beat: _Beat) -> None:
+        self._pid, self.missed = beat.pid, 0
+
+    def kill_if_still(self) -> bool:
+        """Call after each wait of BEAT_S. If the process has never begun, the fork server is killed."""
+        self.missed += 1
+        if is_still := self.missed > (MAX_MISSED_BEATS if self._pid else MAX_STARTING_BEATS):
+            log.warning("a worker process stands still, and is killed")
+            with suppress(ProcessLookupError):  # its channel is still open, so its number is still its own
+                os.kill(self._pid, signal.SIGKILL) if self._pid else self._kill_server()
+        return is_still
+
+
 class _Process(asyncio.Protocol):
     """The deciding process's end of the channel to another process."""
 
@@ -145,27 +164,22 @@ class _Process(asyncio.Protocol):
 
     def __init__(self, on_event: Callable[[Any], None], kill_server: Callable[[], None]) -> None:
         self._on_event, self._buffer, self._closed = on_event, bytearray(), False
-        self._kill_server, self._pid, self._missed = kill_server, 0, 0
+        self._pulse = _Pulse(kill_server)
 
     def connection_made(self, transport: Any) -> None:
         self._transport = transport
         self._watch()
 
     def _watch(self) -> None:
-        """It counts its own turns and not the time, since the whole mover may have stood still."""
-        self._missed += 1
         self._timer = asyncio.get_running_loop().call_later(BEAT_S, self._watch)
-        if self._missed > (MAX_MISSED_BEATS if self._pid else MAX_STARTING_BEATS):
-            log.warning("a worker process stands still, and is killed")
-            with suppress(ProcessLookupError):  # its channel is still open, so its number is still its own
-                os.kill(self._pid, signal.SIGKILL) if self._pid else self._kill_server()
+        if self._pulse.kill_if_still():
             self._transport.abort()
 
     def data_received(self, data: bytes) -> None:
         self._buffer += data
         for event in _unframe(self._buffer):
             if isinstance(event, _Beat):
-                self._pid, self._missed = event.pid, 0
+                self._pulse.hear(event)
             else:
                 self._on_event(event)
 
@@ -219,11 +233,39 @@ class _SocketChannel:
             self.line.sendall(_frame(event))
 
 
+class _Pooled(_SocketChannel):
+    """A caller's end of the channel to a process that answers calls. It raises EOFError once that is of no use."""
+
+    def __init__(self, line: socket.socket, kill_server: Callable[[], None]) -> None:
+        super().__init__(line)
+        self._pulse = _Pulse(kill_server)
+        line.settimeout(BEAT_S)
+
+    def order(self, function: object) -> None:
+        rest = memoryview(_frame(function))
+        with suppress(ConnectionError):  # the next read finds that the other end has gone
+            while rest:
+                rest = rest[self._patiently(partial(self.line.send, rest)) :]
+                self._pulse.missed = 0
+
+    def answer(self) -> Any:
+        while isinstance(message := self._patiently(self.wait), _Beat):
+            self._pulse.hear(message)
+        return message
+
+    def _patiently(self, step: Callable[[], _T]) -> _T:
+        while True:
+            with suppress(TimeoutError):
+                return step()
+            if self._pulse.kill_if_still():
+                raise EOFError
+
+
 class Workers:
     def __init__(self) -> None:
         self._lock = threading.Lock()
         self._server: tuple[subprocess.Popen[bytes], socket.socket] | None = None
-        self._idle: list[_SocketChannel] = []
+        self._idle: list[_Pooled] = []
         self._calls = threading.Semaphore(cores())
         self._first_call: threading.Thread | None = None
 
@@ -242,20 +284,20 @@ class Workers:
     def call(self, function: Callable[[], _T]) -> _T:
         """Runs a picklable function in another process, and blocks until it returns or raises. Any thread may call.
 
-        As many run at once as there are cores. If the process is killed, this raises ChildProcessError.
+        As many run at once as there are cores. If the process is killed or stands still, this raises ChildProcessError.
         """
         with self._calls:
             while True:
                 with self._lock:
                     reused = self._idle.pop() if self._idle else None
-                channel = reused or _SocketChannel(self._fork([]))
+                channel = reused or _Pooled(self._fork([]), self.close)
                 try:
                     if not reused:
-                        channel.send(_answer_calls)
-                    channel.send(function)
-                    channel.wait()  # it has begun. An idle process may have ended just before.
+                        channel.order(partial(_with_beats, _answer_calls))
+                    channel.order(function)
+                    channel.answer()  # it has begun. An idle process may have ended just before.
                     reused = None
-                    result, error = channel.wait()
+                    result, error = channel.answer()
                     break
                 except EOFError:
                     channel.line.close()
@@ -356,7 +398,9 @@ def _run_child(descriptors: list[int], server: int) -> NoReturn:
         os._exit(0)
 
 
-def _with_beats(work: Work, channel: Channel, sockets: list[socket.socket]) -> None:
+def _with_beats(
+    work: Callable[[Any, list[socket.socket]], None], channel: Channel, sockets: list[socket.socket]
+) -> None:
     def beat() -> None:
         while True:
             channel.send(_Beat(os.getpid()))
