@@ -14,6 +14,7 @@ import threading
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
+from itertools import pairwise
 from pathlib import Path
 
 from blake3 import blake3
@@ -55,7 +56,7 @@ def plain_trees(chunk_bytes: int, max_bytes: int, dice: random.Random) -> Iterat
     yield "tiny", {b"%d/%d" % (n % 50, n): dice.randrange(200) for n in range(min(20_000, max_bytes // 1000))}
     yield (
         "names",
-        {name: 9 for name in (b"\xff\xfe", b"x" * 255, b"a\nb", b" ", b"-r", b"...", b"\xc3\xa9", b"e\xcc\x81")},
+        dict.fromkeys((b"\xff\xfe", b"x" * 255, b"a\nb", b" ", b"-r", b"...", b"\xc3\xa9", b"e\xcc\x81"), 9),
     )
     yield "deep", {b"d/" * 200 + b"small": 5, b"d/" * 200 + b"large": LARGE_BYTES}
     yield "threshold", {b"%d" % n: LARGE_BYTES + n % 3 - 1 for n in range(min(300, max_bytes // LARGE_BYTES))}
@@ -108,7 +109,8 @@ def carry(lab: Lab, original: Path, has_faults: bool) -> list[str]:
         if request.promised is None:
             wrong += [] if has_faults else [f"{step}: {request.refusal}"]
             continue
-        lab.client.publish("a", original) if not has_faults else None
+        if not has_faults:
+            lab.client.publish("a", original)  # while it is being copied
         try:
             ended = lab.client.wait(request.id, PATIENCE_S, stop_on_miss=False)
         except (DuecastError, TimeoutError) as error:
@@ -152,7 +154,7 @@ def main() -> int:
     parser.add_argument("--folder", type=Path, help="for the logs")
     options = parser.parse_args()
     rate_bps, dice, over = int(options.mbps * 1e6), random.Random(options.seed), threading.Event()
-    links = tuple(Link(a, b, rate_bps) for a, b in zip(SITES, SITES[1:], strict=False))
+    links = tuple(Link(a, b, rate_bps) for a, b in pairwise(SITES))
     topology = Topology(tuple(Site(name, relay=name == "relay") for name in SITES), links)
     settings = Settings(slot_s=10, chunk_bytes=options.chunk_bytes)
     movers = dict(zip(SITES, options.movers, strict=True))

@@ -49,9 +49,10 @@ def test_a_frozen_process_holds_up_no_call_for_ever(workers: Workers, monkeypatc
     with pytest.raises(ChildProcessError):
         threads.submit(workers.call, partial(signal.raise_signal, signal.SIGSTOP)).result(limit_s)
     server.suspend()
-    with monkeypatch.context() as patch, pytest.raises(ChildProcessError):
+    with monkeypatch.context() as patch:
         patch.setattr("duecast.mover.workers.MAX_STARTING_BEATS", 1)
-        threads.submit(workers.call, os.getpid).result(limit_s)
+        with pytest.raises(ChildProcessError):
+            threads.submit(workers.call, os.getpid).result(limit_s)
     assert workers.call(os.getppid) != server.pid
 
 

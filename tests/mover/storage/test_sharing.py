@@ -8,8 +8,10 @@ from itertools import count
 from pathlib import Path
 from typing import Any
 
+import psutil
 import pytest
 
+from duecast.model.dataset import LARGE_FILE_BYTES
 from duecast.model.errors import Conflict
 from duecast.mover.storage import chunks, disk
 from duecast.mover.storage.buckets.expiring import ExpiringRequests
@@ -202,6 +204,28 @@ def test_a_new_steward_vouches_for_a_replica_without_hashing_it_unless_it_was_to
     else:
         monkeypatch.delattr(chunks, "read_block")
     assert new.land(1.0) != touched
+
+
+def test_a_mover_that_believes_itself_alone_never_has_the_store_beside_others(site: Site) -> None:
+    """As when one machine still has the cluster file from before the site had several movers."""
+    with open_store(site.folder, []), pytest.raises(Conflict, match="another mover"):
+        site.mover()
+    site.mover()
+    with pytest.raises(Conflict, match="another mover"), open_store(site.folder, []):
+        pass
+
+
+def test_however_many_files_a_chunk_lies_in_few_are_open_at_once(tmp_path: Path) -> None:
+    (tree := tmp_path / "tree").mkdir()
+    for number in range(3 * chunks.MAX_OPEN_FILES):
+        (tree / str(number)).write_bytes(bytes(LARGE_FILE_BYTES))
+    with open_store(tmp_path / "a", [tree]) as source, open_store(tmp_path / "b", [], None, "b") as store:
+        original = source.publish(str(tree), None, 10**9)
+        with closing(store.create(original.manifest).sink(0)) as sink:
+            for block in original.source(0).read():
+                sink.write(block)
+                assert sum("/datasets/" in file.path for file in psutil.Process().open_files()) <= chunks.MAX_OPEN_FILES
+            sink.commit()
 
 
 def test_one_mover_cannot_run_twice(site: Site) -> None:

@@ -23,7 +23,7 @@ import threading
 import uuid
 from collections import defaultdict, deque
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import AbstractContextManager, contextmanager, nullcontext, suppress
+from contextlib import AbstractContextManager, ExitStack, contextmanager, nullcontext, suppress
 from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING
@@ -97,11 +97,13 @@ def locked(folder: Path, mover: str | None) -> Iterator[Path]:
         sync_path(folder.parent)
     except OSError as error:
         raise Invalid("store", f"cannot use {folder}: {error.strerror}") from None
-    with opened(own_folder(folder, mover) / "lock", os.O_RDWR | os.O_CREAT) as lock:
-        try:
-            fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
-        except BlockingIOError:
-            raise Conflict(f"another mover is using {folder}") from None
+    with ExitStack() as locks:
+        # A mover that believes itself alone obeys no fence, so those that share the store keep it out.
+        for place, kind in {folder: fcntl.LOCK_SH, own_folder(folder, mover): fcntl.LOCK_EX}.items():
+            try:
+                fcntl.flock(locks.enter_context(opened(place / "lock", os.O_RDWR | os.O_CREAT)), kind | fcntl.LOCK_NB)
+            except BlockingIOError:
+                raise Conflict(f"another mover is using {folder}") from None
         yield folder.resolve()
 
 
