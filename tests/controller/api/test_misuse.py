@@ -125,17 +125,16 @@ async def attack(attacker: Callable[[], Awaitable[None]], connections: int) -> A
 
 async def send_for_ever(address: str, context: ssl.SSLContext, head: bytes, part: bytes) -> None:
     """On a plain socket, since asyncio's transport may not close its own before the test ends."""
-
-    def connect() -> ssl.SSLSocket:
-        return context.wrap_socket(socket.create_connection(split_address(address)), server_hostname="anyone")
-
-    with await asyncio.to_thread(connect) as talker, suppress(OSError):
-        talker.sendall(head)
-        talker.setblocking(False)
-        while True:
-            with suppress(ssl.SSLWantWriteError):  # the next try goes on with the same part
-                talker.send(part)
-            await asyncio.sleep(0.01)
+    with socket.socket() as raw:
+        raw.setblocking(False)
+        await asyncio.get_running_loop().sock_connect(raw, split_address(address))
+        talker = context.wrap_socket(raw, server_hostname="anyone", do_handshake_on_connect=False)
+    with talker:
+        for data in itertools.chain([head], itertools.repeat(part)):
+            while data:
+                with suppress(ssl.SSLWantReadError, ssl.SSLWantWriteError):
+                    data = data[talker.send(data) :]
+                await asyncio.sleep(0.01)
 
 
 async def cpu_share_while_others_are_served(lab: Lab, daemon: str, name: str) -> float:
