@@ -37,6 +37,8 @@ Report = Callable[[Inventory], Awaitable[bool]]
 """Hands an inventory to the state machine. False means that it is of no use, and the mover must begin again."""
 
 FRESH_BEATS = 4
+GREETING_GAP_S = 0.01
+"""Knocks that come faster share an answer, since answers are not charged to the mover's throttle."""
 LOOKS_PER_BEAT = 4
 _decode_inventory = msgspec.msgpack.Decoder(Inventory).decode
 
@@ -193,6 +195,7 @@ class Sessions:
                 session.wake.clear()
                 if not self._is_led(session):
                     await session.socket.send_str(self._greeting(session))
+                    await asyncio.sleep(GREETING_GAP_S)
                 elif self._leads:  # we may have been frozen since the orders were saved
                     await self._command(session)
         except ConnectionError:
