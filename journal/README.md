@@ -46,6 +46,7 @@ Simulated, seed 1, in on-time destination-PB:
 | [controller-turns.md](controller-turns.md) | Sharing the leader's one thread |
 | [controller-failover.md](controller-failover.md) | An answer within 10 s, across a failover |
 | [unacknowledged.md](unacknowledged.md) | When a successor may turn a saved yes into a no |
+| [live-standbys.md](live-standbys.md) | Standbys that apply the log, and what else grew with the load |
 | [starved-leader.md](starved-leader.md) | A leader that is short of CPU, and what made that worse |
 | [thousand.md](thousand.md) | 1,000 movers and 2,000 active requests on one machine; how the leader's load grows |
 | [controller-clock.md](controller-clock.md) | Whose clock a promise is on |
