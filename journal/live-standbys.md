@@ -15,7 +15,7 @@ switch that took 0.01 to 0.03 s with 20,000 active. The planning workers follow 
 - A controller stands for election only at the position that it has applied, so a winner is never stale. One that most
   movers or workers have not caught up with leaves a vacancy to the others for half a second.
 - A deposed leader holds changes that were never saved. It starts again from the ledger, which takes 4 to 6 s on a thread
-  and about as long again for its workers. Undoing its last changes would need an undo log in every part, for a
+  and some more for its workers. Undoing its last changes would need an undo log in every part, for a
   controller that nobody is waiting for.
 
 **Movers report to every controller.** Each session has its own sequence of changes. When a standby wins, it invites the
@@ -46,8 +46,8 @@ faults, some on a busy machine and some under a profiler; with 200 active it was
 
 So a new leader that finds nothing damaged puts off its first replan and its first orders for a quarter of a round, 2 s at
 most. Movers go on with the last leader's orders meanwhile. A changed rate, a yes that is due soon and an unacknowledged
-yes are still ordered at once. The price: if the last leader died between saving a repair and ordering it, or a fault
-strikes in those 2 s, that repair comes up to 2 s later.
+yes are still ordered at once. The price: if the last leader died between saving a repair and ordering it, those
+orders come up to 2 s later. A new fault ends the pause.
 
 "Nothing damaged" means that the last leader replanned within about a slot, no site has lost anything or is newly down,
 no yes is unacknowledged, and every plan is whole and fits. Otherwise newcomers wait for the repair, for 4 s at most, as after any fault.
@@ -60,7 +60,24 @@ the next. At each fault 100 requests arrive within 5 s. The table has the worst 
 were made on ten virtual machines of 8 cores (AMD EPYC) that ran nothing else, each with a whole cluster on its loopback.
 Every run is listed.
 
-@TABLE@
+| Machine | 20,000, frozen | 20,000, killed | 200, frozen | 200, killed | Old: 20,000, frozen | 20,000, killed | 200, frozen | 200, killed |
+|---|---|---|---|---|---|---|---|---|
+| 1 | 2.8, 3.1 | 3.2, 3.0 | 2.7, 3.3 | 2.6, 2.2 | 7.1 | 8.2 | 2.6 | 2.7 |
+| 2 | 2.8, 2.7 | 3.0, 3.0 | 2.7, 2.7 | 2.2, 2.6 | 7.2 | 5.8 | 2.8 | 2.3 |
+| 3 | 3.2, 2.8 | 3.0, 2.5 | 3.1, 2.7 | 2.5, 2.4 | 7.1 | 8.8 | 2.9 | 2.7 |
+| 4 | 3.0, 2.7 | 2.8, 2.4 | 2.9, 2.6 | 2.6, 2.2 | 7.3 | 5.8 | 2.7 | 2.4 |
+| 5 | 2.9, 2.9 | 2.9, 2.8 | 2.9, 2.6 | 2.5, 2.5 | 6.3 | 5.9 | 2.5 | 3.0 |
+| 6 | 2.7, 2.8 | 2.9, 2.4 | 2.6, 2.5 | 2.6, 2.6 | 6.2 | 6.6 | 2.5 | 2.6 |
+| 7 | 3.1, 3.0 | 2.6, 2.6 | 2.8, 2.7 | 2.4, 2.4 | 7.0 | 5.5 | 2.7 | 2.2 |
+| 8 | 3.1, 2.9 | 2.9, 2.8 | 2.9, 2.8 | 2.6, 2.0 | 7.8 | 6.3 | 2.9 | 2.2 |
+| 9 | 2.7, 2.8 | 3.1, 2.5 | 2.7, 2.6 | 2.4, 2.3 | 7.0 | 6.8 | 2.7 | 2.2 |
+| 10 | 2.7, 2.9 | 3.2, 2.5 | 2.7, 2.9 | 2.2, 2.4 | 8.1 | 6.4 | 2.7 | 2.7 |
+| **Median** | **2.8** | **2.8** | **2.7** | **2.4** | **7.1** | **6.3** | **2.7** | **2.5** |
+| **Worst** | **3.2** | **3.2** | **3.3** | **2.6** | **8.1** | **8.8** | **2.9** | **3.0** |
+
+The first four columns are `eae042f`, two runs on each machine. With 20,000 active no answer took more than 3.2 s, and no run
+took more than 1.0 s longer than the same fault with 200 active on the same machine. All 100 requests were accepted at
+every fault. The old code, `387ceda`, ran the same benchmark, with the same saving in how the stand-ins read their orders.
 
 What these runs do not show:
 
@@ -73,7 +90,7 @@ What these runs do not show:
 
 A full collection of Python's garbage looks at every object, and a follower's heap grows without the moment at which the
 old code froze it. Now full collections come often, and whenever one has taken over 10 ms its survivors are frozen. Frozen
-objects are still freed by their reference counts. Only cycles among them stay, until the sweep after a term. @GC@
+objects are still freed by their reference counts. Only cycles among them stay, until the sweep after a term. In the runs above, the longest pause of a leader with 20,000 active was 48 to 155 ms, and 89 ms at the median. On a busy machine we have seen 0.4 s.
 We had expected 50 ms. A collection is bounded by the number of new objects, not by time, and a busy machine stretches it.
 
 ## How it is checked

@@ -23,7 +23,7 @@ version. A site's first inventory to the new leader says which orders it obeys. 
 and obeys older orders, none ever had them, and none can get them now. Then the request is refused if its first booked
 round has passed, and is otherwise an ordinary yes. In every other case the yes stands: some site has the orders, is
 down, or has restarted and may have acted on orders that it had not yet saved. If the outage has cost it its plan, the
-answer to the retry already says `will_miss`.
+answer to the retry waits for the repair, and carries the warning.
 
 The decision needs no repair, so it is made as the inventories come in. The `accepted` event has moved to the second
 commit, so there is nothing in the ledger to rewrite and no event to hold back. Only a retry of that submission waits.

@@ -1,5 +1,7 @@
 """A yes is saved, but its leader never learns that, and tells nobody."""
 
+from contextlib import suppress
+
 import pytest
 
 from duecast.controller.state_machine import Core
@@ -151,8 +153,12 @@ def test_a_retry_is_not_told_yes_before_the_repair_has_shown_that_it_is_lost() -
         stage.report(site)
     with pytest.raises(Unavailable):
         ask(stage, view.dataset)
-    stage.wait(0)
-    assert "will_miss" in [each.state for each in ask(stage, view.dataset).destinations]
+    answers = []
+    while stage.core.work(stage.now_s):  # and at no step of it either
+        with suppress(Unavailable):
+            answers.append(ask(stage, view.dataset))
+    assert answers
+    assert all("will_miss" in [each.state for each in answer.destinations] for answer in answers)
 
 
 def test_nothing_is_shown_or_ordered_until_its_sites_have_reported_however_many_lead() -> None:

@@ -90,6 +90,8 @@ class _Worker:
     heard_s: float = 0.0
     silent: bool = False
     """Its search is open to another worker, and it does not count as one of its caller's."""
+    has_spoken: bool = False
+    """It has been heard from since it was given its search."""
     searched_s: float = 0.0
     """By its own clock. Ours would count a pause of this thread too, and make an honest caller look like a flood."""
 
@@ -219,7 +221,9 @@ class Pool:
         job.begun = True
         self._queues[job.caller].running += 1
         self._take_updates()
-        worker.updates.append(protocol.frame(protocol.Run(job.search, self._now_s(), job.deadline_s - worker.began_s)))
+        worker.has_spoken = False
+        run = protocol.Run(job.search, self._now_s(), job.deadline_s - worker.began_s, job.deaths > 0)
+        worker.updates.append(protocol.frame(run))
         worker.flush()
 
     def _shed(self, caller: Hashable) -> None:
@@ -234,7 +238,7 @@ class Pool:
     # What workers say.
 
     def _hear(self, worker: _Worker, message: object) -> None:
-        job, worker.heard_s = worker.job, time.monotonic()
+        job, worker.heard_s, worker.has_spoken = worker.job, time.monotonic(), True
         assert job, "a worker speaks only of its search"
         if isinstance(message, protocol.Progress):
             worker.searched_s = message.searched_s
@@ -277,7 +281,7 @@ class Pool:
         self._release(worker)
         if orphan:
             log.warning("planning worker %d ended in the middle of a search", worker.pid)
-            orphan.deaths += 1
+            orphan.deaths += worker.has_spoken or not orphan.deaths  # or it may have died with the one before
             if orphan.deaths < MAX_DEATHS or orphan.caller is REPLAN:
                 self._start_again(orphan)
             else:

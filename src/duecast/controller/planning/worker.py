@@ -40,6 +40,8 @@ class Run(NamedTuple):
     search: Search[object]
     now_s: float
     time_left_s: float
+    is_suspect: bool
+    """A worker has died in this search before, so this one says that it is alive before it begins."""
 
 
 class Ready(NamedTuple):
@@ -95,6 +97,8 @@ class _Worker:
             return time.monotonic() - began_s > run.time_left_s
 
         self._sent_s = began_s
+        if run.is_suspect:
+            self._send(Progress(0.0))
         planner = self._replica.planner
         planner.advance(run.now_s)
         try:

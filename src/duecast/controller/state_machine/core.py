@@ -170,7 +170,9 @@ class Core:
         while record.state == "active":
             if record.id not in self._unacknowledged.inherited and self.takes_newcomers(self.planner.now_s):
                 self._warnings.tick(self.planner.now_s, 0.0)
-                if not self.last_call_is_put_off(record.id):
+                lost = (self.planner.backbone.names[site] for site in self.planner.promises[record.id].given_up)
+                unwarned = any(record.standing(name).state == "on_track" for name in lost)
+                if not (unwarned or self.last_call_is_put_off(record.id)):
                     break
             yield WAIT
         return self.request(record.id, self.planner.now_s)
