@@ -149,6 +149,7 @@ three runs of each, in turn, on a machine that ran nothing else. The ranges just
   that came back with an empty disk. At a159f2d seed 1 missed the same number.
 - 6,000 seeded trials passed at 49a10b4, and again at fbdef88. Between the two, other seeds found an offer that
   did not hold: it left the next round of the links alone, but not that of a site's time.
+- The 76 tests of whole clusters with real processes, the three failures among them, passed at 413ab0c.
 - `crowd` and `tenfold` accept every request, and `thousand` lands 925 PB.
 
 **A gap that the flat reserve widens.** A mover reports an undeclared loss only below 85% of a link's rate. Bookings used to
