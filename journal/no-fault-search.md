@@ -95,7 +95,8 @@ Bytes are sizes times destinations.
 machine, with links of 100 to 400 Mbit/s and a second lab beside them. In seed 189 a full link of 100 Mbit/s carried about
 65, while the machine's host withheld 20% of its CPU, and one copy was 0.1 s late. In seed 199 links of 160 Mbit/s carried
 40 to 60 for a quarter of a minute, while a controller waited for a core up to 62% of the time. A busy mover is no
-failure, so these were wrong yeses. We did not run them again to see them pass.
+failure, so these were wrong yeses. Neither was run again on this code. On an early state of the rebuilt movers
+(9a67b18), 21 seeds passed, 189 among them, but on other machines, which shows little about this cause.
 
 **Safety has a price in small datasets.** Only 23% of them were accepted, and outside those bursts 76% of all requests.
 Many bursts are impossible on purpose, but not all: in one seed of the first version, 387ceda landed 1,217 requests on
