@@ -10,7 +10,7 @@ orders                the last orders
 costs                 how long each kind of local work takes here; delete it to have them probed again
 scrubbed              where the scrub has got to
 progress/             what long publications and verifications have hashed so far
-movers/<mover>/       if several movers share the store: the lock, scrap, orders and costs of each
+movers/<mover>/       if several movers share the store: the scrap, orders and costs of each
 news/, stewards/      and what they tell each other, and who may delete; see `news` and `fence`
 format-2              an empty file, whose name gives the version of all this
 """
