@@ -30,6 +30,7 @@ MAX_FILLERS = 1 << 14
 STREAM_BYTES = 10**6
 """What one stream is expected to have in flight. A stock kernel allows it three times as much, and it needs that room:
 while one stream waits for a lost packet, the others of its lane are not read."""
+STRIPED_ROUND_TRIPS = 3
 RAMP_ROUND_TRIPS = 20
 """Handshakes and slow start take this long to reach STREAM_BYTES. Until then a link shows nothing."""
 MIN_ASKS = 64
@@ -140,7 +141,9 @@ class Inlet:
             return None
         self._debt_bytes = max(0.0, self._debt_bytes - (now_s - self._debt_s) * self.bytes_per_s)
         self._debt_s, width, chunk_bytes = now_s, self.width, self._settings.chunk_bytes
-        window_bytes = self.bytes_per_s * (self.round_trip_s + self._timing.queue_s + extra_s)
+        # Streams that share a narrow place keep a queue there, and wait for each other's lost packets.
+        in_flight_s = self.round_trip_s * (STRIPED_ROUND_TRIPS if self.is_striped else 1)
+        window_bytes = self.bytes_per_s * (in_flight_s + self._timing.queue_s + extra_s)
         max_asks = min(MIN_ASKS * width + 2 * window_bytes // chunk_bytes, MAX_ASKS)
         if len(self.claims) >= max_asks or self._debt_bytes >= 2 * window_bytes + (width - 1) * chunk_bytes:
             return None
