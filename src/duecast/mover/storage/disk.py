@@ -19,6 +19,7 @@ import errno
 import fcntl
 import itertools
 import os
+import socket
 import threading
 import uuid
 from collections import defaultdict, deque
@@ -99,11 +100,16 @@ def locked(folder: Path, mover: str | None) -> Iterator[Path]:
         raise Invalid("store", f"cannot use {folder}: {error.strerror}") from None
     with ExitStack() as locks:
         # A mover that believes itself alone obeys no fence, so those that share the store keep it out.
-        for place, kind in {folder: fcntl.LOCK_SH, own_folder(folder, mover): fcntl.LOCK_EX}.items():
-            try:
-                fcntl.flock(locks.enter_context(opened(place / "lock", os.O_RDWR | os.O_CREAT)), kind | fcntl.LOCK_NB)
-            except BlockingIOError:
-                raise Conflict(f"another mover is using {folder}") from None
+        lock = locks.enter_context(opened(folder / "lock", os.O_RDWR | os.O_CREAT))
+        try:
+            fcntl.flock(lock, (fcntl.LOCK_SH if mover else fcntl.LOCK_EX) | fcntl.LOCK_NB)
+            if mover:  # this excludes its twin on this machine only: a shared file system keeps a dead machine's locks
+                name = blake3(os.fsencode(own_folder(folder.resolve(), mover))).hexdigest()
+                locks.enter_context(socket.socket(socket.AF_UNIX)).bind(f"\0duecast-{name}")
+        except OSError as error:
+            if error.errno not in (errno.EWOULDBLOCK, errno.EADDRINUSE):
+                raise
+            raise Conflict(f"another mover is using {folder}") from None
         yield folder.resolve()
 
 
