@@ -47,5 +47,40 @@ the trials now only bound it. Four planted bugs are noticed, among them raising 
   that it was about to make would take the replica that its successor had just landed. Both fences are back, in a smaller form: a folder that the
   successor removes, and requests to a bucket that expire.
 
+## What the outside check found
+
+`python -m checks.outside --phase machines --seed 1` strikes six sites' movers about 55 times in two minutes, beside a failover every ten
+seconds or so. It excuses no miss for a lost mover. It ran on a machine of 8 cores.
+
+| Run | Rules broken | What we changed |
+|---|---|---|
+| First | Six destinations late. Three chunks came twice. | Every relay's mover had a store of its own, even on one disk, so each fault there lost chunks. Movers now notice whether they share a store (846e0bd). Also, a new steward's first report lacked its predecessor's last chunks, and they counted as lost. |
+| Second, at a load of up to 19 | Four late, by up to 14 s. **Half of a removed replica came back.** Two chunks came twice. | A steward woke in the middle of deleting, beside its successor, and took what the other had not yet deleted for users' files. And a mover whose connection ends is now replaced at once, not after 1.25 s (84b931d). |
+| Third | None. | |
+
+One clean run proves little. A lost mover cost its links about half a second, and nothing can take over while the controllers are failing over,
+where a crew could. A chunk that a mover has synced but not yet marked is fetched again, where a crew salvaged it.
+
 ## Figures
 
+Two sites had eight movers each and two had one, each on a virtual machine of 2 cores. They shared **MooseFS 3.0, mounted with no options,** with one
+copy of each block, eight more machines for its disks, and one for its metadata, the controller and the users. These kernels have no NFS or CephFS
+client. The links were declared at 200 Mbit/s for each mover, as for the crews. We did not try more, so 1 Gbps for each is not shown, and the single
+mover is held by its link and not by its machine. The dataset is one file of 512 MB for each mover, in chunks of 64 MB. The time runs from the request
+until the last chunk is durable, and landing took 3 to 5 s more. Every replica was hashed from another machine.
+[The commands](../docs/several-movers.md#trying-it-on-your-machines) are on the user's page.
+
+| | Mbit/s | Times one (target 6.5) |
+|---|---|---|
+| One | 186, 186, 186 | |
+| **Eight** | 1,449, 1,046, 1,390 | **7.8, 5.6, 7.5** |
+| Eight as a crew, earlier, on a tuned CephFS with chunks of 256 MB | 547, 533 | 3.0, 2.9 |
+
+In the slow run two movers had created one file at the same moment, and MooseFS refused the second, which then paused. That is retried since f26b944.
+
+**Faults.** `load a b 600 10 150 24` sent 24 copies of 600 MB, each way in turn, which is about a sixth of the link. Meanwhile three movers were killed and four frozen, stewards among
+both, and one machine lost power. All 24 were on time and right. But after the power loss copies to that site stood for up to two minutes, and one
+landed with only 2 s to spare, after a warning. We take that to be MooseFS's lock on what the dead machine was writing, and did not confirm it.
+That mover also could not start again, since the file system kept its `flock`. Its lock is now local to its machine.
+
+The movers' probes on this file system promised only 0.7 datasets and 6 files a second, and hashing at 4 MB/s, though publishing ran at 140 MB/s.
