@@ -20,6 +20,17 @@ from tests.mover.trees import describe
 FAILURES = OSError, Damaged, DuecastError
 
 
+class StewardStore(DiskStore):
+    """A shared store, whose mover is appointed anew at every start."""
+
+    _versions = itertools.count()
+
+    def __init__(self, folder: Path, roots: list[Path], buckets: None) -> None:
+        super().__init__(folder, roots, buckets, "b")
+        (folder / "movers" / "b" / "scrap").mkdir(parents=True, exist_ok=True)
+        self.become_steward((1, next(self._versions)))
+
+
 class Site:
     """Drives a store as a mover does: whatever fails is tried again."""
 
@@ -138,11 +149,13 @@ def removal(site: Site, _: object) -> Iterator[Callable[[], None]]:
     else:
         assert has_lost_nothing(site)
     assert [path.name for path in site.replica.rglob("*")] == ["in", "added"]
-    assert not [*site.folder.glob("datasets/*"), *site.folder.glob("removed/*"), *site.folder.glob("scrap/*")]
+    assert not [*site.folder.glob("datasets/*"), *site.folder.glob("removed/*"), *site.folder.glob("**/scrap/*")]
 
 
 @pytest.mark.parametrize("story", [first_landing, start_before_landing, start_after_landing, repair, removal])
-@pytest.mark.parametrize(("kind", "code", "count"), [(DiskStore, errno.EIO, 4), (DiskStore, errno.ENOSPC, 1)])
+@pytest.mark.parametrize(
+    ("kind", "code", "count"), [(DiskStore, errno.EIO, 4), (DiskStore, errno.ENOSPC, 1), (StewardStore, errno.EIO, 3)]
+)
 def test_whichever_call_fails(
     original: Copy,
     tmp_path: Path,
