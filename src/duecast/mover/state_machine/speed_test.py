@@ -8,11 +8,12 @@ needs seconds to settle.
 
 import math
 from collections import Counter
-from statistics import fmean
+from statistics import fmean, median
 
 SETTLING_S = 0.25
 MIN_SPAN_S, SPAN_ROUND_TRIPS = 1.0, 8
 MAX_SPANS, COUNTED_SPANS = 6, 3
+SHORT_PATH_S = 0.01
 WHOLE = 0.96
 
 
@@ -21,6 +22,7 @@ class SpeedTest:
         """`bytes_per_s` is the payload that the link's rate allows."""
         self.number, self.bytes_per_s = number, bytes_per_s
         self._from_s, self._span_s = ramp_until_s + SETTLING_S, max(MIN_SPAN_S, SPAN_ROUND_TRIPS * round_trip_s)
+        self._min_spans = 1 if round_trip_s < SHORT_PATH_S else COUNTED_SPANS
         self._span_bytes = Counter[int]()
 
     def count(self, size_bytes: int, arrived_s: float) -> None:
@@ -30,7 +32,10 @@ class SpeedTest:
         """Of the link's rate. None until the test has ended."""
         spans = range(min(self._span_at(now_s), MAX_SPANS))
         shares = [self._span_bytes[span] / self.bytes_per_s / self._span_s for span in spans]
-        share = fmean(shares[-COUNTED_SPANS:] or [0.0])
+        if len(shares) < self._min_spans:
+            return None
+        # What a stall has held back arrives all at once, and makes one span look better than the link is.
+        share = min(fmean(shares[-COUNTED_SPANS:]), median(shares[-COUNTED_SPANS:]))
         return 1.0 if share >= WHOLE else share if len(shares) == MAX_SPANS else None
 
     def _span_at(self, time_s: float) -> int:
