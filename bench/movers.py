@@ -23,6 +23,7 @@ from tempfile import TemporaryDirectory
 
 import psutil
 
+from bench.throughput import cpu_s
 from duecast.lab.delay import carry_late
 from duecast.lab.files import write_noise
 from duecast.lab.namespaces import leave_host_network
@@ -104,7 +105,7 @@ class Bench:
         return [8 * sum(line["bytes"] for line in own) / (until_s - since_s) for own in lines]
 
     def cpu_s(self) -> list[float]:
-        return [sum(psutil.Process(child.pid).cpu_times()[:2]) for child in self.movers.values()]
+        return [cpu_s(child.pid) for child in self.movers.values()]
 
     def alarms(self) -> int:
         return sum(bool(i.measured_bps) for inventories in self.rig.inventories.values() for i in inventories)
@@ -204,11 +205,11 @@ async def mesh(bench: Bench) -> None:
         await asyncio.sleep(3)
         before_s, start_s = sum(bench.cpu_s()), time.time()
         await asyncio.sleep(15)
-        cpu_s, rate_bps = sum(bench.cpu_s()) - before_s, sum(bench.verified_bps(start_s, start_s + 15))
+        all_s, rate_bps = sum(bench.cpu_s()) - before_s, sum(bench.verified_bps(start_s, start_s + 15))
         chunks, links = rate_bps * 15 / 8 / 125_000, 2 * len(rig.cluster.topology.links)
         took_s = [line["t"] - line["start"] for site in rig.sites for line in rig.recorded(site, "transfer")]
         cuts = statistics.quantiles(took_s, n=100)
-        print(f"{chunks / 15:.0f} chunks/s, {_mbit([rate_bps / links])} a link, {cpu_s / chunks * 1e3:.2f} ms CPU each")
+        print(f"{chunks / 15:.0f} chunks/s, {_mbit([rate_bps / links])} a link, {all_s / chunks * 1e3:.2f} ms CPU each")
         print(f"ask to durable: median {cuts[49]:.2f} s, p99 {cuts[98]:.2f} s, most {max(took_s):.2f} s")
         print(f"false alarms: {bench.alarms()}; machine load {os.getloadavg()[0]:.0f}")
 

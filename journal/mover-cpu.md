@@ -1,6 +1,6 @@
 # Bytes for each CPU-second, against rclone
 
-`python -m bench.cpu`: 2 GB in eight files over TLS on loopback, 16 MB chunks, user and system time of both ends
+These are the figures of the mover before [lanes](lanes.md), from its `bench/cpu.py` (at 387ceda): 2 GB in eight files over TLS on loopback, 16 MB chunks, user and system time of both ends
 together. Duecast hashes at both ends, syncs each chunk, hashes again and lands the replica; rclone syncs nothing. The
 target is 70% of rclone with checksums. Its own checks use MD5, which flatters us, so the row to go by is BLAKE3.
 

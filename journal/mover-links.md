@@ -1,5 +1,7 @@
 # Keeping links full, and within their budgets
 
+A link is no longer one WebSocket ([lanes.md](lanes.md)), but its pacing and its window are as here.
+
 All figures are from `python -m bench.movers`: real movers on the lab's 10 Mbit/s links, with 10 s slots and 125 kB
 chunks. The 32-core machine was shared, at a load of 5 to 97, so CPU figures are high and noisy.
 
