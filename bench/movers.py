@@ -21,8 +21,6 @@ from functools import partial
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
-import psutil
-
 from bench.throughput import cpu_s
 from duecast.lab.delay import carry_late
 from duecast.lab.files import write_noise

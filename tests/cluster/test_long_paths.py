@@ -12,7 +12,7 @@ pytestmark = [pytest.mark.cluster, needs_namespaces()]
 
 
 def test_the_earliest_promise_is_kept_on_a_long_fast_path_and_the_link_is_not_blamed(labs: Labs) -> None:
-    settings = Settings(slot_s=10, chunk_bytes=16 * MB)
+    settings = Settings(slot_s=10, chunk_bytes=2 * MB)
     lab = labs.make(backbone("a-b", rate_bps=400_000_000), settings, controllers=1, members=1)
     lab.links.delay("a", "b", 0.2)
     lab.start()
