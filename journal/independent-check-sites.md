@@ -105,7 +105,7 @@ two of them left 14 calls unanswered in a failover. With two clusters on that ma
 - **A repair is slow when many requests share one dataset.** With 1,000 of them and their only link cut, it took 38 s. That is
   on a worker, so answers go on, but other promises' repairs wait for it. Much of it is rerouting each of them in vain.
 - **A dataset cannot be copied back to its source.** After the original is removed, a request for that site is turned down with
-  "a is the source", although only replicas hold it.
+  "a is the source", although only replicas hold it. (Since [fixed](../docs/files.md#restoring-an-original).)
 - **A standby with an older cluster file gives up a new site's promises when it takes over.** It takes the site for removed, and
   says so in a `will_miss`. Give every controller the file before asking for copies to a new site.
 

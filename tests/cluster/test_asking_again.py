@@ -8,6 +8,8 @@ import pytest
 
 from duecast.audit.trees import digest_tree
 from duecast.model.api import Submission
+from duecast.model.dataset import Dataset
+from duecast.model.errors import Invalid
 from tests.cluster.fixtures import Labs, backbone, publish_noise
 from tests.cluster.witness import MB, events, recorded
 
@@ -46,4 +48,33 @@ def test_a_replica_is_checked_for_each_request_and_only_what_is_wrong_is_fetched
     lab.wait_ready()
     change_a_byte_and_hide_it(replica)
     assert chunks_fetched_by_asking() == 1
+    assert not events(lab, "will_miss")
+
+
+def test_an_original_that_was_removed_or_lost_is_restored_from_a_replica(labs: Labs) -> None:
+    lab = labs.start(backbone("a-b"), shaped=False, controllers=1, members=1)
+    removed, deleted, edited = (publish_noise(lab, "a", name, MB) for name in ("removed", "deleted", "data"))
+    digests = {dataset: digest_tree(lab.layout.root("a") / dataset.name) for dataset in (removed, deleted, edited)}
+
+    def copy(dataset: Dataset, site: str) -> None:
+        request = lab.client.submit(Submission(dataset=dataset.id, destinations=(site,), within_s=60))
+        ended = lab.client.wait(request, timeout_s=60)
+        assert (ended.state, [each.site for each in ended.destinations]) == ("complete", [site])
+        assert digest_tree(lab.layout.replica(site, dataset)) == digests[dataset]
+
+    for dataset in digests:
+        copy(dataset, "b")
+    with pytest.raises(Invalid, match="a is the source"):
+        copy(removed, "a")
+
+    lab.client.remove_replica(removed.id, "a")
+    copy(removed, "a")
+
+    shutil.rmtree(lab.layout.root("a") / deleted.name)
+    change_a_byte_and_hide_it(lab.layout.root("a") / edited.name)
+    as_edited = digest_tree(lab.layout.root("a") / edited.name)
+    for dataset in deleted, edited:
+        lab.client.verify(dataset.id, "a")
+        copy(dataset, "a")
+    assert digest_tree(lab.layout.root("a") / edited.name) == as_edited
     assert not events(lab, "will_miss")

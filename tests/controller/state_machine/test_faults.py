@@ -145,6 +145,23 @@ def test_losing_the_only_copy_is_reported_at_once() -> None:
     assert stage.submit(view.dataset, "b", 4000).state == "refused"
 
 
+def test_a_lost_original_is_copied_back_and_a_new_leader_does_not_take_it_to_be_there() -> None:
+    stage = Stage("a-b b-c", sites={name: {"groups": ("all",)} for name in "abc"})
+    dataset = stage.publish("a", 100)
+    stage.verify("b", dataset, dataset.whole, landed=True)
+    stage.verify("a", dataset, span(0, 10))
+    assert stage.states(stage.submit(dataset, "all", 4000)).keys() == {"b", "c"}
+    view = stage.submit(dataset, "a", 4000)
+    assert (stage.states(view), stage.links(view)) == ({"a": "on_track"}, {"b-a"})
+    stage.silent = {"a"}
+    stage.wait(20)
+    stage.fail_over()
+    assert stage.core.planner.holdings[dataset.id].get(stage.core.planner.backbone.site["a"]) != dataset.whole
+    stage.silent = set()
+    stage.verify("a", dataset, dataset.whole, landed=True)
+    assert stage.view(view).state == "complete"
+
+
 def test_a_measured_loss_lowers_the_rate_until_a_probe_sees_recovery() -> None:
     stage = Stage("a-b")
     for measured_bps, declared_bps in (76_000, RATE_BPS), (48_000, 48_000), (47_000, 48_000), (RATE_BPS, RATE_BPS):

@@ -59,11 +59,17 @@ class Catalogue:
                 self._orphans.add(id_)
 
     def lead(self) -> None:
-        """A source that is down cannot say what it holds, so it is taken to hold what was published there."""
+        """A source that is down cannot say what it holds, so it is taken to hold what was published there.
+
+        One that is waiting for the dataset to be copied back is known to have lost it.
+        """
         down = {self._planner.backbone.names[site]: site for site in self._planner.down}
+        promises = self._planner.promises.values() if down else ()
+        awaited = {(each.dataset.id, site) for each in promises for site in each.destinations & self._planner.down}
         for id_, record in self.by_id.items() if down else ():
-            if record.source in down and record.source not in record.removals:
-                self._sites.deduce(down[record.source], id_, record.dataset.whole)
+            site = down.get(record.source)
+            if site is not None and record.source not in record.removals and (id_, site) not in awaited:
+                self._sites.deduce(site, id_, record.dataset.whole)
 
     def _unindex(self, id_: str) -> None:
         if (record := self.by_id.get(id_)) is None:
@@ -121,6 +127,11 @@ class Catalogue:
         listing = source in self._number and self._sites[self._number[source]].unlisted is not None
         if listing and not self._planner.holdings[record.dataset.id]:
             raise Unavailable(f"site {source} is still reporting what it holds; ask again")
+
+    def holds_all(self, record: DatasetRecord, name: str) -> bool:
+        """Whether that site is known to hold every chunk of the dataset."""
+        dataset = record.dataset
+        return name in self._number and self._planner.holdings[dataset.id].get(self._number[name]) == dataset.whole
 
     def note_sites(self, record: DatasetRecord, sites: Iterable[str]) -> None:
         """The dataset is published at these sites, or promised to them."""

@@ -156,7 +156,9 @@ class Core:
         self._requests.check_room(caller.tenant, published.dataset)
         source = published.publication(caller.tenant).source
         self._catalogue.check_reported(published, source)
-        dataset, names = published.dataset, destinations_in(submission, source, self._topology)
+        dataset = published.dataset
+        holds_all = self._catalogue.holds_all(published, source)
+        names = destinations_in(submission, source, self._topology, source_holds_all=holds_all)
         ask = Ask(dataset, frozenset(self._number[name] for name in names), deadline_in(submission, now_s))
         self._deciding.add((caller.tenant, key))
         try:
@@ -189,8 +191,8 @@ class Core:
 
     def quote_task(self, question: api.Question, caller: api.Caller, now_s: float) -> Task[api.Quote]:
         check_source(self._topology, question.source, "source")
-        size_bytes, names = question.size_bytes, destinations_in(question, question.source, self._topology)
-        dataset = described(QUOTE, QUOTE, size_bytes, question.files, self.planner.settings.chunk_bytes)
+        names = destinations_in(question, question.source, self._topology, source_holds_all=True)
+        dataset = described(QUOTE, QUOTE, question.size_bytes, question.files, self.planner.settings.chunk_bytes)
         sites, source = frozenset(self._number[name] for name in names), self._number[question.source]
         answer = yield from self._answers.answer(
             Ask(dataset, sites, deadline_in(question, now_s), source), caller.tenant

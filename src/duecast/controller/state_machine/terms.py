@@ -17,17 +17,18 @@ def check_source(topology: Topology, name: str, field: str) -> None:
         raise Invalid(field, f"{name} is a relay, which only forwards")
 
 
-def destinations_in(terms: Terms, source: str, topology: Topology) -> tuple[str, ...]:
-    """A group stands for its members other than the source."""
+def destinations_in(terms: Terms, source: str, topology: Topology, *, source_holds_all: bool) -> tuple[str, ...]:
+    """A group stands for its members other than the source, which may be named only to restore what it has lost."""
     named = set(terms.destinations)
-    if source in named:
-        raise Invalid("destinations", f"{source} is the source")
+    if source in named and source_holds_all:
+        raise Invalid("destinations", f"{source} is the source, and is taken to hold the whole dataset")
     sites = [site for site in topology.sites if site.name in named or not named.isdisjoint(site.groups)]
     if unknown := named.difference(*((site.name, *site.groups) for site in sites)):
         raise Invalid("destinations", f"unknown site or group {min(unknown)!r}")
     if relays := [site.name for site in sites if site.relay and site.name in named]:
         raise Invalid("destinations", f"{relays[0]} is a relay, which only forwards")
-    if not (destinations := sorted(site.name for site in sites if not site.relay and site.name != source)):
+    left_out = {source} - named
+    if not (destinations := sorted(site.name for site in sites if not site.relay and site.name not in left_out)):
         raise Invalid("destinations", "name at least one site other than the source")
     return tuple(destinations)
 
