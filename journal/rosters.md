@@ -33,7 +33,8 @@ link faults. Every 20 ms it adds up what all pairs may send.
 | A chunk is ordered over two links only if one mover would take it | 7 of 1,200 | The link that kept it could be one whose sender would never have it. And a relay's mover with one 42 kB chunk to send got 2% of the rate. |
 | The earlier round keeps it | 1 of 1,500 | A relay's link never recovered from a measured loss, since probes were ignored while its weights kept changing. They now count. |
 
-In the last run 239 of 490,077 asks were for a chunk that the site had: one that was on its way when it changed hands. A crew never did that, and
+Later 800 seeds all passed. With faults that strike both ends of a pair, 1 of 1,000 failed, because the imitated store let a late mark count in a
+staging file that had been replaced, which the real one does not. In the run of 1,500, 239 of 490,077 asks were for a chunk that the site had: one that was on its way when it changed hands. A crew never did that, and
 the trials now only bound it. Four planted bugs are noticed, among them raising a share before the cut is confirmed, and waking with the old share.
 
 ## Machines that wake late
@@ -57,8 +58,10 @@ seconds or so. It excuses no miss for a lost mover. It ran on a machine of 8 cor
 | First | Six destinations late. Three chunks came twice. | Every relay's mover had a store of its own, even on one disk, so each fault there lost chunks. Movers now notice whether they share a store (846e0bd). Also, a new steward's first report lacked its predecessor's last chunks, and they counted as lost. |
 | Second, at a load of up to 19 | Four late, by up to 14 s. **Half of a removed replica came back.** Two chunks came twice. | A steward woke in the middle of deleting, beside its successor, and took what the other had not yet deleted for users' files. And a mover whose connection ends is now replaced at once, not after 1.25 s (84b931d). |
 | Third | None. | |
+| `--phase silences --seed 1` | None. | |
+| `--seed 2` | Two destinations were warned of a miss, and landed in time. One chunk came twice. | Nothing yet. |
 
-One clean run proves little. A lost mover cost its links about half a second, and nothing can take over while the controllers are failing over,
+So the phase does not hold on every seed, as the crews' did not. A lost mover cost its links about half a second, and nothing can take over while the controllers are failing over,
 where a crew could. A chunk that a mover has synced but not yet marked is fetched again, where a crew salvaged it.
 
 ## Figures
@@ -74,13 +77,16 @@ until the last chunk is durable, and landing took 3 to 5 s more. Every replica w
 |---|---|---|
 | One | 186, 186, 186 | |
 | **Eight** | 1,449, 1,046, 1,390 | **7.8, 5.6, 7.5** |
+| **Eight,** again, on later code | 1,164, 1,433, 1,461 | **6.2, 7.7, 7.8** |
+| Seven, with one of the destination's eight away | 1,302, 1,303, 1,303 | 7.0 |
 | Eight as a crew, earlier, on a tuned CephFS with chunks of 256 MB | 547, 533 | 3.0, 2.9 |
 
-In the slow run two movers had created one file at the same moment, and MooseFS refused the second, which then paused. That is retried since f26b944.
+So four runs of six met the target. In the first slow run MooseFS refused two writes with "File exists", probably as two movers created one file
+at once, and they paused. That is retried since f26b944. The second slow run is not explained.
 
 **Faults.** `load a b 600 10 150 24` sent 24 copies of 600 MB, each way in turn, which is about a sixth of the link. Meanwhile three movers were killed and four frozen, stewards among
 both, and one machine lost power. All 24 were on time and right. But after the power loss copies to that site stood for up to two minutes, and one
 landed with only 2 s to spare, after a warning. We take that to be MooseFS's lock on what the dead machine was writing, and did not confirm it.
-That mover also could not start again, since the file system kept its `flock`. Its lock is now local to its machine.
+That mover also could not start again, since the file system kept its `flock`. Its lock is now local to its machine, and it then came back.
 
 The movers' probes on this file system promised only 0.7 datasets and 6 files a second, and hashing at 4 MB/s, though publishing ran at 140 MB/s.

@@ -8,6 +8,7 @@ from random import Random
 from msgspec.structs import replace
 
 from duecast.controller.state_machine import Core
+from duecast.model.dataset import Dataset
 from duecast.model.events import Event
 from duecast.model.orders import Inventory, Orders
 from duecast.model.topology import Topology
@@ -18,6 +19,7 @@ from tests.seeded.cluster import Cluster
 from tests.seeded.faults import Faults
 from tests.seeded.mover import Disk, Mover
 from tests.seeded.outages import SETTLING_S
+from tests.seeded.parts import Parts
 from tests.seeded.users import Users
 from tests.seeded.world import CONTROL, Action, World
 
@@ -58,6 +60,12 @@ class SharingMover(Mover):
             if dataset not in self.core.stocks or self.core.stocks[dataset].stored != stored:
                 self.core.holds(stored)
                 self._tell_neighbours(dataset)
+
+    def _parts_of(self, dataset: Dataset) -> Parts:
+        """What it wrote into a staging folder that another mover has since taken away counts for nothing."""
+        if dataset.id in self._parts and self._parts[dataset.id].file is not self.disk.files[dataset.id]:
+            del self._parts[dataset.id]
+        return super()._parts_of(dataset)
 
     def _write(self, claim: Claim) -> None:
         stored = self.disk.stored.get(claim.stock.dataset.id)

@@ -31,11 +31,11 @@ class Parts:
     """What one life of a mover knows of the file."""
 
     def __init__(self, dataset: Dataset, file: File) -> None:
-        self._dataset, self._file = dataset, file
+        self._dataset, self.file = dataset, file
         self._suspects = Suspects()
 
     def write(self, chunk: int, offset: int, size_bytes: int, *, fails: bool) -> None:
-        file = self._file
+        file = self.file
         if not offset:
             self._look()
             self._suspects.begin(chunk)
@@ -50,20 +50,20 @@ class Parts:
 
     def sync(self, chunk: int, *, fails: bool) -> bool:
         """Returns whether the chunk may be held. At worst a failure drops all pages, and is reported only once."""
-        dirty, self._file.dirty = self._file.dirty, 0
+        dirty, self.file.dirty = self.file.dirty, 0
         if fails:
-            self._file.dropped |= dirty
+            self.file.dropped |= dirty
             self._suspects.void()
         if fails or not self._suspects.may_hold(1 << chunk):
             return False
-        self._suspects.stamps[0] = self._file.stamp
+        self._suspects.stamps[0] = self.file.stamp
         self._suspects.under_way &= ~(1 << chunk)
         return True
 
     def suspects(self) -> Chunks:
         self._suspects.under_way = 0
         self._look()
-        return self._suspects.before_landing(self._dataset.whole if self._file.cut_off else 0)
+        return self._suspects.before_landing(self._dataset.whole if self.file.cut_off else 0)
 
     def _look(self) -> None:
-        self._suspects.look(0, self._dataset.whole, lambda: self._file.stamp)
+        self._suspects.look(0, self._dataset.whole, lambda: self.file.stamp)
