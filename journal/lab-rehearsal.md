@@ -31,7 +31,7 @@ after 0.3 s and more, so the link stood idle. The records showed it plainly: chu
 Two things changed at once before run 4, so we cannot say how much of the gain is the window's.
 
 **What remains.** A machine that is too slow is a fault that nobody declared. The misses of runs 1 to 3 were all
-announced, but the audit rightly found nothing to excuse them. This replay wants about 12 free cores; on fewer, use a
+announced, but the audit rightly found nothing to excuse them. This replay wanted about 12 free cores, and [now about 24](lanes.md#what-it-costs-a-slow-link); on fewer, use a
 smaller backbone. A lower speed-up does not help, since the links keep their rate.
 
 **The demo on two cores.** With a cold cache three controllers compiled the planner side by side, and the cluster was

@@ -103,6 +103,12 @@ one run:
 
 All carried 9.33 Mbit/s. Running slow lanes on the event loop would win the rest back, at the price of a second implementation.
 
+`rehearsal` shows this most, since it puts 260 such links on one machine. It now takes about 23 of 32 cores, against about 18 at 387ceda
+(one reading of 8 s each). The first run with these movers shared the machine with other work, at a load average above 60, and **20 of
+1,425 destinations were late.** With the machine to itself, none was: 7.93 PB, as before. That run also woke the lanes half as often,
+which saved nothing that we could measure and was not kept. Pinning each mover to one core saved a fifth, all of it in the kernel, so
+that much goes to threads that wake each other across cores. We did not keep that either, since a mover needs its other cores to hash.
+
 ## Speed tests
 
 A site's own rates could have been measured on loopback, and booked beside its links. We let a link's test do the work of both
