@@ -58,6 +58,7 @@ of 60 kB, which uses the machines' own cores. Each row is the code of the row be
 | 63% | 1 s late | Half a second of stall still looked like crawling, and hanging up cost two chunks. A repeated speed test had caught the path's best moment, and 93% was enough to pass. |
 | 72 and 74% | kept twice | Lanes ran dry between chunks. The window allowed for one round trip, and 40 streams at a narrow place keep a queue of two more. |
 | **87, 91 and 92%**, of 1,710 to 1,749 Mbit/s | **kept three times** | A repeated test passed the link at 2 Gbps, which left these promises 2 to 4 s to spare. On a long path it now takes three good spans. |
+| **106, 92 and 87%** with 0.01% loss, of 1,535 to 1,773 | **kept three times**, with 15 s to spare | The link was offered at 1.41 Gbps, and the movers kept to the 1.65 that it had shown. With packets this large, that loss is mild. |
 
 Which of several rules hung up on the link is our reading of the rates, second by second. The log does not say.
 
