@@ -20,7 +20,7 @@ T = TypeVar("T")
 MAX_STEWARDS = 4
 """How many of a site's movers are asked in turn, if each is replaced before it answers."""
 REPORT_PAUSES_S = tuple(0.01 * 1.5**step for step in range(14))
-"""Between looks for a mover's report of what it has published. Nearly six seconds in all."""
+"""Between looks for a mover's report of what it has just hashed. Nearly six seconds in all."""
 
 
 async def publish(leadership: Leadership, call: Call) -> bytes | None:
@@ -58,11 +58,22 @@ async def verify(leadership: Leadership, call: Call) -> bytes | None:
             call.token.name, lambda core, _: core.dataset(call.path["dataset"], call.token.tenant)
         )
         path = f"/v1/verify/{view.dataset.id}"
-        return msgspec.json.encode(await _ask_site(leadership, call, site, path, None, Verification))
+        found = await _ask_site(leadership, call, site, path, None, Verification)
+        if found.damaged_chunks:
+            await _hear_of_damage(leadership, call, view.dataset.id, site)
+        return msgspec.json.encode(found)
 
     if site not in leadership.cluster.sites:
         raise NotFound(f"site: unknown site {site!r}")
     return await _as_job(leadership, call, work)
+
+
+async def _hear_of_damage(leadership: Leadership, call: Call, dataset: str, site: str) -> None:
+    """The site's inventory trails its answer. Waiting for it lets the caller ask for the repair straight away."""
+    for pause_s in REPORT_PAUSES_S:
+        if not await leadership.scheduler.ask(call.token.name, lambda core, _: core.holds_all(dataset, site)):
+            return
+        await asyncio.sleep(pause_s)
 
 
 async def _as_job(leadership: Leadership, call: Call, work: Callable[[], Awaitable[bytes]]) -> bytes | None:

@@ -128,11 +128,6 @@ class Catalogue:
         if listing and not self._planner.holdings[record.dataset.id]:
             raise Unavailable(f"site {source} is still reporting what it holds; ask again")
 
-    def holds_all(self, record: DatasetRecord, name: str) -> bool:
-        """Whether that site is known to hold every chunk of the dataset."""
-        dataset = record.dataset
-        return name in self._number and self._planner.holdings[dataset.id].get(self._number[name]) == dataset.whole
-
     def note_sites(self, record: DatasetRecord, sites: Iterable[str]) -> None:
         """The dataset is published at these sites, or promised to them."""
         if record.sites is not None and (new := set(sites).difference(record.sites)):

@@ -157,8 +157,7 @@ class Core:
         source = published.publication(caller.tenant).source
         self._catalogue.check_reported(published, source)
         dataset = published.dataset
-        holds_all = self._catalogue.holds_all(published, source)
-        names = destinations_in(submission, source, self._topology, source_holds_all=holds_all)
+        names = destinations_in(submission, source, self._topology, source_holds_all=self.holds_all(dataset.id, source))
         ask = Ask(dataset, frozenset(self._number[name] for name in names), deadline_in(submission, now_s))
         self._deciding.add((caller.tenant, key))
         try:
@@ -407,6 +406,12 @@ class Core:
         self._catalogue.check_room(tenant)
         if site is not None:
             check_space_to_publish(self.planner, self._number[site])
+
+    def holds_all(self, id_: str, site: str) -> bool:
+        """Whether the site is taken to hold every chunk of the dataset."""
+        if (record := self._catalogue.by_id.get(id_)) is None or site not in self._number:
+            return False
+        return self.planner.holdings[id_].get(self._number[site]) == record.dataset.whole
 
     def dataset(self, name_or_id: str, tenant: str = "default") -> api.DatasetView:
         return self._catalogue.view(self._catalogue.find(name_or_id, tenant, of_anyone=True), tenant)
