@@ -7,7 +7,7 @@ cannot tell these apart.
 So every piece carries the time at which it was sent. A gap between two arrivals counts only if the second piece had
 left early enough to be there already: then it was queueing, and the gap is the link's. A slow sender makes no such
 gaps. A slow receiver does, so time in which it was late, busy or not reading is thrown out. A loss is reported when
-such gaps fill 60% of three tenths of a slot, at under 85% of the declared rate.
+such gaps fill 60% of three tenths of a slot, at under 85% of the declared rate ([now 90%](#the-threshold-follows-the-reserve)).
 
 `python -m bench.movers loss`, 10 Mbit/s cut to 6, both directions busy, 10 s slots, one run each:
 
@@ -22,6 +22,32 @@ in both directions does. Half a second later, the second rule is right at the fi
 There was no false alarm in any `mesh` run of this design: 72 full links for 18 s, more than a dozen times, at loads of
 55 to 93, and also with the movers starved to a third of the links' rate. The price is that a mover which is itself
 late by more than 0.1 s again and again will not see a real loss either.
+
+## The threshold follows the reserve
+
+Once links were booked to 90%, a threshold of 85% left a gap: a loss of 10 to 15% broke promises and was never measured.
+Movers and controllers now share one threshold, `1 - reserve`, kept between 85% and 90%.
+
+**Is there room above the noise?** We logged every reading of the meter during the tests of fast wires, bad networks, long
+paths and lost capacity, once on a quiet machine and once on 32 cores at a load of 45 to 180. Healthy links seldom queue
+enough to give a reading at all, and none read below 97%. Links with a 200 ms round trip and 1% packet loss read from 82%
+up, so those are now lowered more often. Their test passed both times, and so did 400 seeded trials.
+
+**Does it help?** One 10 Mbit/s link is booked full both ways for three minutes, by twelve copies of 30 MB, and its wire is then
+slowed without notice. Each cell has three runs, on separate machines.
+
+| Wire | Threshold 85% | Threshold 90% |
+|---|---|---|
+| 100% | none late, no warning | none late, no warning, no measurement |
+| 88% | 0, 0 and 2 late; 3, 2 and 5 warnings that "no failure is known" | 2, 3 and 2 late; every warning names the link |
+| 87% | 5, 4 and 2 late; 7, 6 and 3 such warnings | 2, 2 and 3 late; every warning names the link |
+
+In shorter runs the loss was measured within 3 s. The row for 88% is the price: a measured loss makes the repair give up a
+promise in each direction at once, where the spare round before each promise might have hidden the shortfall. But that round is used
+up as the shortfall accumulates, as the warnings and the row for 87% show, and real bookings last for hours.
+
+So close to the threshold, a probe sometimes passes for a full recovery. That happened twice in ten runs, and the link
+was then lowered again: after 2.3 s in the one case that we timed.
 
 ## A path that grows longer
 

@@ -154,4 +154,4 @@ three runs of each, in turn, on a machine that ran nothing else. The ranges just
 
 **A gap that the flat reserve widens.** A mover reports an undeclared loss only below 85% of a link's rate. Bookings used to
 pass 85% rarely, and now reach 90% on every full link. So a silent loss of 10 to 15% on such a link can make a copy late, with
-a warning that names no failure. Raising the threshold needs runs on real wires, to see whether it reports noise, and we have not made them.
+a warning that names no failure. Raising the threshold needs runs on real wires, to see whether it reports noise, which we [made later](mover-measuring.md#the-threshold-follows-the-reserve).

@@ -65,6 +65,14 @@ class Settings(Struct, frozen=True, kw_only=True):
         return self.slot_s / self.rounds
 
     @property
+    def loss_share(self) -> float:
+        """A link that is measured below this share of its rate is lowered, since its bookings may no longer fit.
+
+        With a large reserve a loss is still worth knowing, and with a small one it must still stand out from noise.
+        """
+        return min(max(0.85, 1 - self.reserve), 0.9)
+
+    @property
     def heartbeat_s(self) -> float:
         return min(1.0, self.slot_s / 40)
 

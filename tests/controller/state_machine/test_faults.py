@@ -162,6 +162,17 @@ def test_a_lost_original_is_copied_back_and_a_new_leader_does_not_take_it_to_be_
     assert stage.view(view).state == "complete"
 
 
+@pytest.mark.parametrize(
+    ("reserve", "share", "lowered"),
+    [(0.1, 0.88, True), (0.1, 0.91, False), (0.15, 0.88, False), (0.45, 0.8, True), (0.0, 0.95, False)],
+)
+def test_a_measured_loss_counts_if_the_reserve_cannot_cover_it(reserve: float, share: float, lowered: bool) -> None:
+    stage, measured_bps = Stage("a-b", reserve=reserve), round(share * RATE_BPS)
+    stage.report("b", measured_bps={"a": measured_bps})
+    stage.wait(0)
+    assert ordered_rates(stage, "a", "b") == {measured_bps if lowered else RATE_BPS}
+
+
 def test_a_measured_loss_lowers_the_rate_until_a_probe_sees_recovery() -> None:
     stage = Stage("a-b")
     for measured_bps, declared_bps in (76_000, RATE_BPS), (48_000, 48_000), (47_000, 48_000), (RATE_BPS, RATE_BPS):

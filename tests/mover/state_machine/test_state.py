@@ -215,6 +215,16 @@ def test_a_landing_and_a_trouble_are_urgent_news_and_a_chunk_is_not() -> None:
     assert story.core.has_urgent_news
 
 
+@pytest.mark.parametrize(("share", "reported"), [(0.88, {"x": 8_800_000}), (0.92, {})])
+def test_a_loss_is_reported_if_the_reserve_cannot_cover_it(share: float, reported: dict[str, int]) -> None:
+    story = Story()
+    story.order(pull("x"))
+    for _ in range(48):
+        story.wait(0.125)
+        story.core.intake.inlets["x"].meter.piece(round(share * 156_250), sent_s=0.0, now_s=story.now_s)
+    assert story.inventory().measured_bps == pytest.approx(reported)
+
+
 def test_a_loss_is_urgent_news_once_and_as_soon_as_it_is_sure() -> None:
     story, urgent, measured = Story(), [], []
     story.order(pull("x"))

@@ -17,8 +17,6 @@ from duecast.model.units import format_rate
 from duecast.planner.state import Planner
 
 DAY_S = 86400
-SURE_LOSS = 0.85
-"""A measurement below this share of the declared rate lowers it. A smaller loss cannot be told from noise."""
 SURE_GAIN = 1.1
 RELIED_ON = 0.85
 """Of what a link has carried in a speed test that it did not pass. At its limit, a path varies by this much."""
@@ -328,9 +326,10 @@ class Capacity:
         rate_bps, full_bps = rate_at(self.rates[link], now_s), self.probe_bps(link, now_s)
         if shown_bps := self.record(link).tested.shown_bps:  # to fall short of more than that is no loss
             rate_bps, full_bps = min(rate_bps, shown_bps), min(full_bps, shown_bps)
-        if measured_bps is None or measured_bps >= SURE_LOSS * full_bps:
+        loss_share = self._planner.settings.loss_share
+        if measured_bps is None or measured_bps >= loss_share * full_bps:
             measured_bps = None
-        elif SURE_LOSS * rate_bps <= measured_bps <= SURE_GAIN * rate_bps:
+        elif loss_share * rate_bps <= measured_bps <= SURE_GAIN * rate_bps:
             return False
         if measured_bps == self.record(link).measured_bps:
             return False

@@ -14,10 +14,8 @@ from duecast.mover.state_machine.speed_test import SpeedTest
 from duecast.mover.state_machine.stock import Claim, Stock
 from duecast.mover.state_machine.timing import Timing
 
-LOSS = 0.85
-"""A link is reported when it carries less than this share of its declared rate."""
 SLOW = 0.92
-"""Below this share it is worth one round trip of idleness to find out why."""
+"""Below this share of its declared rate, a link is worth one round trip of idleness to find out why."""
 SLOW_WHEN_STRIPED = 0.5
 """The same for a link of many streams, whose lanes run dry one by one, and then start slowly."""
 CRAWLING = 0.25
@@ -336,5 +334,5 @@ class Inlet:
 
     def loss_bps(self, now_s: float) -> int | None:
         """What the link carries, if that is surely less than its rate."""
-        payload_bps = self.meter.payload_bps(LOSS * 8 * self.bytes_per_s, now_s)
+        payload_bps = self.meter.payload_bps(self._settings.loss_share * 8 * self.bytes_per_s, now_s)
         return None if payload_bps is None else round(payload_bps / self._settings.payload_share)

@@ -14,7 +14,7 @@ from duecast.model.errors import Invalid
 from duecast.model.orders import Fetch, Pull, rate_at
 from duecast.model.settings import Settings
 from duecast.mover.protocol import MANIFEST, Ask, Cancel, Have, Pace, Pong, ToSender, Watch
-from duecast.mover.state_machine.inlet import LOSS, Inlet, Lane
+from duecast.mover.state_machine.inlet import Inlet, Lane
 from duecast.mover.state_machine.instructions import HangUp, Instruction, OpenLane, Send
 from duecast.mover.state_machine.picker import ANY, Picker
 from duecast.mover.state_machine.pulse import Pulse
@@ -290,7 +290,7 @@ class Intake:
 
     def _follow_rate(self, inlet: Inlet, leader_s: float) -> None:
         rate_bps = rate_at(inlet.pull.rates, leader_s)
-        if rate_bps * LOSS > inlet.rate_bps:
+        if rate_bps * self._settings.loss_share > inlet.rate_bps:
             inlet.meter.forget()  # what the old rate allowed would now look like a loss
             inlet.probed_slot = None
         inlet.rate_bps = rate_bps
