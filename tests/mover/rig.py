@@ -3,10 +3,11 @@
 import asyncio
 import json
 import math
+import os
 import random
 import socket
 import time
-from collections import defaultdict
+from collections import defaultdict, deque
 from collections.abc import Callable, Iterable, Mapping
 from contextlib import suppress
 from pathlib import Path
@@ -26,12 +27,23 @@ RATE_BPS = 80_000_000
 CHUNK_BYTES = 100_000
 
 
+MAX_CLAIMS = 64
+_claims: deque[int] = deque()
+
+
 def free_port() -> int:
-    """Below the range from which the kernel picks the ports of outgoing connections."""
+    """Below the range from which the kernel picks the ports of outgoing connections.
+
+    Its mover may start much later. Meanwhile a Unix socket that is named after the port keeps other tests off it.
+    """
     while True:
-        with socket.socket() as probe:
+        with socket.socket() as probe, socket.socket(socket.AF_UNIX) as claim, suppress(OSError):
             port = random.SystemRandom().randrange(10_000, 30_000)
+            claim.bind(f"\0duecast-port-{port}")
             if probe.connect_ex(("127.0.0.1", port)):
+                _claims.append(claim.detach())
+                if len(_claims) > MAX_CLAIMS:
+                    os.close(_claims.popleft())
                 return port
 
 

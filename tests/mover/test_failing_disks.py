@@ -15,6 +15,7 @@ from typing import Any
 
 import pytest
 
+from duecast.dataset.blocks import ENTRY_BYTES
 from duecast.dataset.manifest import decode_manifest
 from duecast.model.chunks import members
 from duecast.model.dataset import Dataset
@@ -106,20 +107,29 @@ async def test_what_is_reported_as_held_survives_a_power_loss(
     assert rig.held(site, dataset).bit_count() == CHUNKS // 2
 
 
+LOST_WRITES: dict[str, Callable[[range], bool]] = {
+    "block": lambda written: len(written) > 1000 and written.stop < CHUNK_BYTES,
+    "header": lambda written: written == range(2 * ENTRY_BYTES),
+}
+
+
+@pytest.mark.parametrize("lost", LOST_WRITES)
 async def test_a_failed_sync_voids_the_chunk_that_is_half_written_from_another_link(
-    idle_rig: Rig, monkeypatch: pytest.MonkeyPatch
+    idle_rig: Rig, monkeypatch: pytest.MonkeyPatch, lost: str
 ) -> None:
+    """A block is written only when it is whole. The header is written first, and waits while other chunks sync."""
     rig = idle_rig
     dataset = await publish(rig, "b", "c")
     await rig.publish("c", rig.data / "noise")
     cache = PageCache(rig.folder / "b", monkeypatch)
-    cache.fails = lambda ranges: any(len(each) > 1000 and each.stop < CHUNK_BYTES for each in ranges)
+    cache.fails = lambda ranges: any(map(LOST_WRITES[lost], ranges))
     slow = Pull("a", ((0.0, 800_000),), 0, (Fetch(dataset.id, 0, 1, 0, True),))
     fast = Pull("c", ((0.0, 8_000_000),), 0, (Fetch(dataset.id, 1, dataset.chunks, 0, True),))
     await rig.send(Orders("b", 1, 0, 0.0, (slow, fast), {}, (Duty(dataset),)))
     await until(lambda: rig.held("b", dataset) == dataset.whole)
     assert cache.failures
     assert not wrong_chunks(rig, "b", dataset)
+    assert len({(rig.folder / site / "datasets" / dataset.id / "headers").read_bytes() for site in "ab"}) == 1
     await lands_intact(rig, "b", dataset)
 
 

@@ -12,10 +12,11 @@ from pathlib import Path
 from typing import Any, TypeVar
 
 import pytest
+from blake3 import blake3
 from hypothesis import given
 from hypothesis import strategies as st
 
-from duecast.dataset.blocks import BLOCK_BYTES, ENTRY_BYTES, PACK, Cutter
+from duecast.dataset.blocks import BLOCK_BYTES, ENTRY_BYTES, PACK, Cutter, encode_header
 from duecast.dataset.listing import Entry, Kind
 from duecast.lab.files import write_noise, write_tiny_files
 from duecast.model.errors import Conflict
@@ -136,6 +137,36 @@ def test_a_late_writer_with_wrong_bytes_harms_nothing(original: Copy, sharers: t
             late.write(data[:1000] + bytes(len(data) - 1000))
     assert copy.land(0.0)
     assert describe(Path(copy.location)) == describe(Path(original.location))
+
+
+def test_a_forged_header_vouches_for_no_block(original: Copy, target: DiskStore) -> None:
+    chunk = original.manifest.chunk(3)
+    blocks = chunk.blocks(read(original, 3)[: chunk.header_bytes])
+    forged = [block._replace(digest=blake3(bytes(block.size_bytes)).digest()) for block in blocks]
+    copy = target.create(original.manifest)
+    with pytest.raises(Damaged):
+        write(copy, 3, encode_header(forged, chunk.header_bytes), bytes(chunk.size_bytes - chunk.header_bytes))
+    assert not copy.stored.held
+
+
+def test_a_new_name_is_durable_before_anything_rests_on_it(
+    original: Copy, target: DiskStore, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    copy, durable, fsync = target.create(original.manifest), set[Path](), os.fsync
+    replica = Path(copy.location)
+    [staging] = replica.parent.parent.glob("datasets/*/staging-*")
+
+    def note_names(file: int) -> None:
+        if (path := Path(f"/proc/self/fd/{file}").readlink()).is_dir():
+            durable.update(path.iterdir())
+        fsync(file)
+
+    monkeypatch.setattr(os, "fsync", note_names)
+    for number in range(original.manifest.chunks):
+        write(copy, number, read(original, number))
+        assert durable >= set(staging.iterdir())
+    assert copy.land(0.0)
+    assert replica in durable
 
 
 @pytest.mark.parametrize("meanwhile", ["landed", "removed and made again"])
