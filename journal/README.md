@@ -94,6 +94,7 @@ Simulated, seed 1, in on-time destination-PB:
 | [outside-check.md](outside-check.md) | An independent check of the promises |
 | [outside-check-apart.md](outside-check-apart.md) | That check widened, and on 16 separate machines with real power losses |
 | [independent-check-sites.md](independent-check-sites.md) | A check of the planning workers, shared bookings and live standbys, and the five defects that it found |
+| [independent-check-movers.md](independent-check-movers.md) | A check of the rebuilt movers: awkward trees, faults, mutations, and the rules that several movers at a site still break |
 
 ## Using it
 

@@ -61,7 +61,8 @@ async def lands_intact(rig: Rig, site: str, dataset: Dataset) -> None:
 
 def part(rig: Rig, site: str) -> Path:
     """The file in which a site keeps the chunks that it has fetched."""
-    return max((path for path in (rig.folder / site).rglob("*") if path.is_file()), key=os.path.getsize)
+    [path] = (rig.folder / site).glob("datasets/*/staging-*/large-0")
+    return path
 
 
 def wrong_chunks(rig: Rig, site: str, dataset: Dataset) -> list[int]:
