@@ -59,6 +59,7 @@ of 60 kB, which uses the machines' own cores. Each row is the code of the row be
 | 72 and 74% | kept twice | Lanes ran dry between chunks. The window allowed for one round trip, and 40 streams at a narrow place keep a queue of two more. |
 | **87, 91 and 92%**, of 1,710 to 1,749 Mbit/s | **kept three times** | A repeated test passed the link at 2 Gbps, which left these promises 2 to 4 s to spare. On a long path it now takes three good spans. |
 | **106, 92 and 87%** with 0.01% loss, of 1,535 to 1,773 | **kept three times**, with 15 s to spare | The link was offered at 1.41 Gbps, and the movers kept to the 1.65 that it had shown. With packets this large, that loss is mild. |
+| **98, 96 and 97%** with that loss, slots of 5 minutes and chunks of 1 GB, of 1,680 to 1,721 | **kept three times** | 5.9 GB. Fewer speed tests were repeated meanwhile. |
 
 Which of several rules hung up on the link is our reading of the rates, second by second. The log does not say.
 
@@ -83,6 +84,10 @@ That is 73 to 85% of the bare loop, and 1.9 to 2.3 times the old chain. Against 
 fast, but gets only 56 to 62% as much from a CPU-second, where the aim was to be level. rclone hashes once and syncs nothing, and a
 mover hashes at both ends. But a mover also copies each byte once more at each end than it used to, into a frame and into a block,
 and is dearer for each byte than it was.
+
+With chunks and files of 1 GB, and 8 GB in all, one mover sent another 13.2, 14.5 and 14.3 Gbps, at 244 to 257 MB for each
+CPU-second. The bare loop gave 8.7, 12.3 and 13.6 in those runs. It went first each time, and that is less than it gave for 4 GB, so
+we do not claim to be ahead of it. A single file of 4 GB reached only 62, 45 and 65% of it.
 
 One large file is slower, since the kernel lets only one writer at a time into a file: on 8 cores of a busier machine, 9.7 Gbps
 against 21.8 for the bare loop, which writes a file for each stream, where sixteen files gave 15.2 against 17.7. A sixth of all
