@@ -74,6 +74,75 @@ meanwhile. But a move off a link is harmless under the old rates. So the leader 
 the new rates with the last 50, if no round is then fuller than it may be. Otherwise the worker searches again, now for
 the newcomers alone. From the third search on, newcomers wait, for 2 s at most.
 
+## Results
+
+**Answers scale with the workers, but on 1,000 full sites the 10 s are not yet kept.** A failover alone broke them in two
+runs of six, and a failover amid other trouble broke them in every run.
+
+`python -m bench.answers` fills the links of 1,000 sites, and then sends 500 requests in each phase to three real controllers
+with 16 workers each. The movers are stand-ins. `calm` spreads the requests over 20 s, and `kill` also kills the leader.
+`turmoil` adds a storm of quotes, a drain's dry run and a cut of the busiest link. Waits are measured at the client, and
+"busy" is no answer. Controllers, ledger and clients shared one otherwise idle virtual machine of 32 cores. Every run is shown.
+
+| | Target | At 31a0e65, three runs | At 52acfee, three runs | |
+|---|---|---|---|---|
+| `calm`, p99 | 2 s | 4.3, 5.3, 4.3 s | | Missed |
+| `calm`, worst | 10 s | 5.0, 6.0, 5.0 s | | Met |
+| `kill`, worst | 10 s | 9.4, 18.0, 9.0 s | 19.3, 4.1, 4.2 s | Missed in two of six |
+| `turmoil`, worst | 10 s | 17.7, 48.3, 32.9 s | 10.4, 17.0, 18.3 s | Missed |
+| Answers a second, 16 workers | | 50.1, 32.0, 46.2 | | |
+| Answers a second, one worker | | 5.7, 6.0, 6.3 | | |
+| The ratio | 6 | 8.8, 5.3, 7.3 | | Met in two of three |
+| Volume against one at a time: `throughput` | 98% | 104.8, 97.4, 99.3% | | Met in two of three |
+| The same: `calm` | 98% | 109.9, 100.6, 107.0% | | Met |
+| The same: `kill` | 98% | 104.8, 103.2, 106.4% | | Met |
+| The same: `turmoil` | 98% | 18.6, 24.5, 12.5% | | Missed |
+| Accepted of 500: `kill` | | 212, 218, 211 | 237, 188, 198 | |
+| Accepted of 500: `turmoil` | | 39, 44, 25 | 59, 40, 35 | |
+
+- The first column ran `--phases serial throughput calm kill turmoil`, and the second only `--phases kill turmoil`. Between
+  them came the change to repairs that is told below, and the rebuilt movers.
+- One worker ran as `--workers 1 --controllers 1 --phases throughput`. It accepted 15.7 to 19.6 PB, and 16 workers 18.6 to 21.6.
+- The volume is a coarse measure. One at a time accepted 18.7 to 21.4 PB from run to run, and the phases follow each other
+  while the clock runs, so they do not meet quite the same timetable.
+- In the second run at 31a0e65 the machine's cores waited 35 s in all for their host, and 0.4 to 11 s in the others. That
+  does not explain the `kill` of 19.3 s, in whose run they waited 3 s. We have not found its cause.
+- With 16 workers the leader's thread is the limit: it used 88 to 91% of a core in `throughput`. In `calm` a replan still
+  took 1.5 to 2.8 s of it, in turns of up to 0.8 s.
+
+With 20,000 active we ran `--scenario tenfold --fill 20000 --later 1 --larger 1 --phases calm turmoil` at 413ab0c. That was on
+a **shared machine** of 32 cores, whose load was between 8 and 92.
+
+| | Three runs |
+|---|---|
+| `calm`, p99 | 0.64, 1.74, 0.82 s, and all 500 accepted |
+| `turmoil`, worst | 13.9, 15.3, 12.9 s |
+| `turmoil`, accepted of 500 | 290, 260, 263; every refusal was for lack of time or for a repair under way |
+
+**The drain's dry run returned no answer in any `turmoil`,** at either size, before the phase ended and cancelled it. So these
+runs do not say how long one takes.
+
+### How we got there
+
+At 3441d82, on the idle machine, `calm` had a p99 of 15.0 s, the worst waits were 42 s in `kill` and 21 s in `turmoil`, and
+the leader gave 18.7 answers a second. Each yes renewed the orders of all the sites in its plan, and each arrival recomputed
+the claims of space of a whole plan. e0c26f1 fixed both.
+
+The next figures are from a shared, loaded machine. In `turmoil`, one cut link made some 240 to 440 promises count as damaged,
+although only 7 to 26 were broken. The others merely shared a link whose reserve the repair had used. Every replan searched
+them all again, which took 30 s, and a new leader kept newcomers waiting for all of it. The worst wait was 40.7 s, and in the
+next phase 500 of 500 requests were refused. Since eadc063 only broken promises hold newcomers back: those with bookings beyond
+a link's whole capacity, or with a destination unserved. The others leave the reserve afterwards, within a fixed budget
+(`leave_reserve`). The `freeze` phase that follows then had a worst wait of 4.0 s, and no search was cut short.
+
+**What remains by design.** While a repair is under way, broken promises have first claim on all rounds up to their deadlines.
+A newcomer that needs those rounds waits for the repair for at most 3 s, and then gets a no that says so (976057c). In `turmoil`
+the repair takes about 5 s, is cut off by the failover, and is done again. So most of the 500 requests are refused, and the
+target for volume is missed there.
+
+**What remains and is not by design.** Those 3 s bound the wait for a repair, and not the client's whole wait, which still
+reached 10 to 18 s. We have not traced where that time goes.
+
 ## What we got wrong
 
 - **We expected the searches to be the whole cost.** With deadlines of days a plan has 5,000 to 360,000 bookings. Every
