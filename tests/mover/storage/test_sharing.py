@@ -123,14 +123,17 @@ def test_a_mover_that_wakes_with_a_file_open_does_not_undo_a_users_edit(site: Si
     assert file.read_bytes() == b"edited"
 
 
-def test_a_mark_that_comes_after_a_removal_claims_nothing_of_a_new_copy(site: Site) -> None:
-    (store, old), (_, late) = site.steward(), site.mover()
+@pytest.mark.parametrize("sees_new_copy", [False, True])
+def test_a_mark_that_comes_after_a_removal_claims_nothing_of_a_new_copy(site: Site, sees_new_copy: bool) -> None:
+    (store, old), (late_store, late) = site.steward(), site.mover()
     with closing(late.sink(1)) as sink:
         sink.write(read(site.original, 1))
         sink.commit()
     store.remove(old)
     store.sweep()
     store.create(site.original.manifest)
+    if sees_new_copy:
+        assert late_store.reload(site.id) is late
     with pytest.raises(Overtaken):
         late.confirm(1 << 1)
     assert site.mover()[1].stored.held == 0
