@@ -34,7 +34,7 @@ from duecast.model.units import TB
 from tests.controller import crowd
 from tests.controller.records import bugs, log_of, session
 
-PHASES = ("serial", "calm", "kill", "freeze", "turmoil", "throughput")
+PHASES = ("serial", "calm", "kill", "freeze", "turmoil", "throughput", "drain")
 STORMERS = 400
 
 
@@ -86,7 +86,9 @@ class Run:
 
         (a, b), _ = self._load.most_common(1)[0]
         async with asyncio.TaskGroup() as tasks:
-            others = [tasks.create_task(fail())] if name != "calm" else []
+            others = [tasks.create_task(fail())] if name not in ("calm", "drain") else []
+            if name == "drain":
+                tasks.create_task(self._dry_run(a))
             if name == "turmoil":
                 others += [tasks.create_task(each) for each in (self._storm(), self._drain(a), self._cut(a, b))]
             answers = await insist(self._client, submissions, self._given.over_s)
@@ -120,14 +122,17 @@ class Run:
         await asyncio.gather(*map(pester, self._lab.names.controllers))
 
     async def _drain(self, site: str) -> None:
+        while True:
+            with suppress(Unavailable):
+                await self._dry_run(site)
+            await asyncio.sleep(1)
+
+    async def _dry_run(self, site: str) -> None:
         async with self._lab.async_client() as operator:
-            while True:
-                began_s = time.monotonic()
-                with suppress(Unavailable):
-                    answer = await operator.declare(CapacityChange(site, None, 0, dry_run=True))
-                    took_s = time.monotonic() - began_s
-                    print(f"  a drain's dry run: {len(answer.moved)} moved, {len(answer.hurt)} hurt, in {took_s:.1f} s")
-                await asyncio.sleep(1)
+            began_s = time.monotonic()
+            answer = await operator.declare(CapacityChange(site, None, 0, dry_run=True))
+            took_s = time.monotonic() - began_s
+            print(f"  a drain's dry run: {len(answer.moved)} moved, {len(answer.hurt)} hurt, in {took_s:.1f} s")
 
     async def _cut(self, a: str, b: str) -> None:
         await asyncio.sleep(self._given.over_s / 5)
@@ -165,7 +170,7 @@ async def measure(lab: Lab, scenario: Scenario, given: argparse.Namespace) -> No
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--scenario", default="thousand")
-    parser.add_argument("--phases", nargs="+", choices=PHASES, default=PHASES[:-1])
+    parser.add_argument("--phases", nargs="+", choices=PHASES, default=PHASES[:-2])
     parser.add_argument("--workers", type=int, default=16, help="of each controller")
     parser.add_argument("--controllers", type=int, default=3)
     parser.add_argument("--fill", type=int, default=600, help="requests before the first phase")

@@ -34,7 +34,7 @@ from duecast.model.scenario import ScenarioRequest
 from duecast.model.settings import Settings
 from duecast.model.units import TB
 from duecast.mover.scheduler import Where
-from duecast.mover.storage import survey
+from duecast.mover.storage import scan
 from duecast.mover.storage.chunks import Place
 from duecast.simulator.summary import simulate
 from tests.mover.rig import until
@@ -135,7 +135,7 @@ def main(folder: Path, name: str, files: str = "1000000") -> None:
         messages()
         return
     with patch.multiple(
-        survey, _hash_blocks=hashes_of_zeros, where_to_hash=lambda *_: Where.HERE
+        scan, _hash_blocks=hashes_of_zeros, where_to_hash=lambda *_: Where.HERE
     ):  # the movers are forked here
         bench = Bench(folder, "a-b", shaped=False, chunk_bytes=Settings().chunk_bytes)
     write_sparse(bench.rig.data / "set", int(files))

@@ -14,7 +14,7 @@ from bench.lp import Programme
 from duecast.planner.graph.steiner import Graph
 from duecast.planner.kernel import Floats, Ints
 
-MOST_SHARE = 2.0
+MAX_SHARE = 2.0
 
 
 class Copy(NamedTuple):
@@ -26,7 +26,7 @@ class Copy(NamedTuple):
 
 
 def share_that_fits(graph: Graph, room: Floats, promised: Sequence[Copy], newcomer: Copy) -> float:
-    """How many times the newcomer's size fits beside the promised copies, up to MOST_SHARE. One hop in a round.
+    """How many times the newcomer's size fits beside the promised copies, up to MAX_SHARE. One hop in a round.
 
     `room` is by link and round, in the unit of the sizes.
     """
@@ -34,7 +34,7 @@ def share_that_fits(graph: Graph, room: Floats, promised: Sequence[Copy], newcom
     limits = programme.rows(room.size, most=room.ravel()).reshape(room.shape)
     for copy in promised:
         add_copy(programme, graph, limits, copy, programme.rows(len(copy.destinations), least=copy.size))
-    share, arrivals = programme.columns(1, -1.0, MOST_SHARE), programme.rows(len(newcomer.destinations), least=0)
+    share, arrivals = programme.columns(1, -1.0, MAX_SHARE), programme.rows(len(newcomer.destinations), least=0)
     programme.put(arrivals, share, -newcomer.size)
     add_copy(programme, graph, limits, newcomer, arrivals)
     solution = programme.solve()

@@ -51,7 +51,7 @@ def unshaped(folder: Path) -> None:
             took_s, cpu_s = time.monotonic() - start_s, sum(bench.cpu_s()) - before_s
             print(f"unshaped: {SIZE_MB / took_s:.0f} MB/s, {SIZE_MB / cpu_s:.0f} MB a CPU-second")
 
-    with TemporaryFile(dir=folder) as file:  # as in bench.cpu: memory that has not been used lately is dear
+    with TemporaryFile(dir=folder) as file:  # memory that has not been used lately is dear
         for _ in range(3 * SIZE_MB // 16):
             file.write(bytes(16 * 10**6))
     bench = Bench(folder, "a-b", shaped=False, chunk_bytes=16 * 10**6)

@@ -27,7 +27,7 @@ Frames are now numbered, and both ends keep a few for each stream.
 ## One budget
 
 Dividing the rate among workers would strand the share of any that is stuck. The deciding process grants every piece instead
-(`mover/state_machine/outlet.py`), with the old pacer, and at most two to a lane. A piece is 40 ms of a lane, so that is 25
+(`mover/state_machine/outgoing_link.py`), with the old pacer, and at most two to a lane. A piece is 40 ms of a lane, so that is 25
 messages a second for each lane. The seeded simulation runs this very object. It used to run an imitation, whose probes were free.
 
 ## What the tests of the new parts found

@@ -31,14 +31,14 @@ class Calendar:
         _postpone(self.free_tb, route.links, self.booked[route], now, before, to_at_least)
 
     def send(self, now: int, *, evenly: bool = False) -> list[tuple[Route, float]]:
-        """This slot's bookings, and as much work ahead as the idle links carry, reserve included, by deadline.
+        """This slot's bookings, and as much backfill as the idle links carry, reserve included, by deadline.
 
-        Work ahead releases a route's earliest bookings or, if `evenly`, the same share of each.
+        Backfill releases a route's earliest bookings or, if `evenly`, the same share of each.
         """
         idle_tb = self._world.payload_tb - self._world.bookable_tb + self._checked_free_tb(now)
         sent = []
         for route in sorted(self.booked, key=lambda route: route.request.end):
-            size_tb, left_tb = _work_ahead(self.free_tb, idle_tb, route.links, self.booked[route], now, evenly)
+            size_tb, left_tb = _backfill(self.free_tb, idle_tb, route.links, self.booked[route], now, evenly)
             if size_tb > 0:
                 sent.append((route, size_tb))
             if left_tb < DUST_TB:
@@ -94,7 +94,7 @@ def _postpone(free: Floats, links: Ints, sizes: Floats, now: int, before: int, t
 
 
 @kernel
-def _work_ahead(free: Floats, idle: Floats, links: Ints, sizes: Floats, now: int, evenly: bool) -> tuple[float, float]:
+def _backfill(free: Floats, idle: Floats, links: Ints, sizes: Floats, now: int, evenly: bool) -> tuple[float, float]:
     """What the route sends now, and what it then has left."""
     later = sizes[now + 1 :].sum()
     ahead = min(later, idle[links].min())

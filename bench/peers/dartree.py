@@ -1,6 +1,6 @@
 """DaRTree (IWQoS 2019, JSAC 2020) on a fixed network: a few trees for each request, each at one steady rate.
 
-It is the variant that also updates rates and routes as it runs: idle capacity carries work ahead, which lowers the
+It is the variant that also updates rates and routes as it runs: idle capacity carries backfill, which lowers the
 steady rates, and every request gets fresh trees now and then.
 """
 
@@ -11,7 +11,7 @@ import numpy as np
 from bench.peers.calendar import Calendar
 from bench.peers.world import DUST_TB, Request, Route, World
 
-MOST_TREES = 32
+MAX_TREES = 32
 """If the usual number cannot carry the rate."""
 
 
@@ -43,7 +43,7 @@ class DaRTree:
         """Every booking is steady from now until its end, so the current slot is the fullest."""
         free_tb, rates_tb = self._calendar.free_tb[:, now].copy(), {}
         needed_tb = size_tb / (request.end - now)
-        for count in range(MOST_TREES):
+        for count in range(MAX_TREES):
             weight = np.where(free_tb > DUST_TB, 1 / np.maximum(free_tb, DUST_TB), np.inf)
             route = self._world.tree(request, weight)
             if not route:

@@ -70,7 +70,7 @@ def test_a_fault_off_the_route_excuses_nothing_though_the_warning_names_it() -> 
     assert broken([warning(1200, "site mad is down")], Fault(1000, "site_down", site="mad")) == {"miss_explained"}
 
 
-def test_a_warning_must_name_the_true_fault_unless_it_is_a_last_call() -> None:
+def test_a_warning_must_name_the_true_fault_unless_it_is_a_deadline_check() -> None:
     assert broken([warning(1200, "link ams-par fell to 60 Gbps")], loss(1000, "hub-fra")) == {"cause_is_true"}
     assert not broken([warning(2960, "not complete 40 s before the promise")], loss(1000, "hub-fra"))
 
@@ -165,7 +165,7 @@ HUB_FRA, PAR_MAD = (LinkFailed(link, 60 * 10**9, measured=False) for link in (("
     ids=[
         "the true one",
         "none",
-        "none at the last call",
+        "none at the deadline check",
         "a real fault elsewhere",
         "that as well as the true one",
         "a site that was never down",

@@ -3,7 +3,7 @@ import time
 import pytest
 
 from duecast.client import AsyncClient, will_miss
-from duecast.model.protocol import CLOCK_HEADER, LAST_CALL_HEADER
+from duecast.model.protocol import CLOCK_HEADER, DEADLINE_CHECK_HEADER
 from tests.client.fakes import Behaviour, Fakes, answering, failing, frozen, in_turn, view
 
 
@@ -13,7 +13,9 @@ async def test_with_no_controller_the_client_calls_the_miss_on_the_clusters_cloc
     fakes: Fakes, client: AsyncClient, outage: Behaviour, skew_s: float
 ) -> None:
     now_s = time.time() + skew_s
-    fakes.all(in_turn(answering(view(now_s + 4), headers={CLOCK_HEADER: str(now_s), LAST_CALL_HEADER: "2"}), outage))
+    fakes.all(
+        in_turn(answering(view(now_s + 4), headers={CLOCK_HEADER: str(now_s), DEADLINE_CHECK_HEADER: "2"}), outage)
+    )
     warned = await client.wait("r1", timeout_s=30)
     assert now_s + 1.9 < client.now_s() < now_s + 4
     assert [each.state for each in warned.destinations] == ["will_miss", "complete"]

@@ -59,7 +59,7 @@ async def test_who_follows_the_events_does_not_wait_behind_the_other_calls_of_it
             heard += 1
 
 
-async def test_a_request_whose_last_call_is_put_off_is_not_shown_as_safe() -> None:
+async def test_a_request_whose_deadline_check_is_put_off_is_not_shown_as_safe() -> None:
     stage = Stage("a-b a-c")
     view = stage.promise("a", "b", 10, 120)
     stage.now_s, stage.silent = stage.now_s + 119, {"b"}

@@ -38,7 +38,7 @@ def bare_rig(tmp_path: Path) -> Rig:
 @pytest.fixture(autouse=True)
 def no_time_to_hash_again(monkeypatch: pytest.MonkeyPatch) -> None:
     """As with a dataset of real size. One this small would be hashed in full as it lands, and that hides all."""
-    monkeypatch.setattr(Settings, "last_call_s", 1e-9)
+    monkeypatch.setattr(Settings, "deadline_check_s", 1e-9)
 
 
 async def publish(rig: Rig, *movers: str) -> Dataset:

@@ -22,7 +22,7 @@ from duecast.model.dataset import Dataset
 from duecast.mover import protocol
 from duecast.mover.daemon import run_mover
 from duecast.mover.protocol import Ask, Have, Pace, Ping, Refusal, Watch
-from duecast.mover.state_machine.inlet import Inlet
+from duecast.mover.state_machine.incoming_link import IncomingLink
 from duecast.mover.storage.chunks import ChunkSink
 from duecast.mover.transfer import lanes
 from tests.mover import impostors
@@ -72,13 +72,13 @@ async def test_a_chunk_resumes_from_another_holder_when_its_relay_stops(rig: Rig
 async def test_probes_stay_within_the_budget_of_a_very_slow_link(
     rig: Rig, monkeypatch: pytest.MonkeyPatch, rate_bps: int, serve_bps: int
 ) -> None:
-    settings, fillers, filler = rig.cluster.settings, Counter[int](), Inlet.filler
+    settings, fillers, filler = rig.cluster.settings, Counter[int](), IncomingLink.filler
 
-    def counted(inlet: Inlet, size_bytes: int, last: bool, now_s: float) -> None:
+    def counted(incoming: IncomingLink, size_bytes: int, last: bool, now_s: float) -> None:
         fillers[settings.slot_at(rig.clock_s())] += size_bytes
-        filler(inlet, size_bytes, last, now_s)
+        filler(incoming, size_bytes, last, now_s)
 
-    monkeypatch.setattr(Inlet, "filler", counted)
+    monkeypatch.setattr(IncomingLink, "filler", counted)
     await rig.order("a", serve_bps=serve_bps)
     await until(lambda: rig.recorded("a", "orders"))
     await rig.order("b", None, "a", rate_bps=rate_bps, probe_bps=80_000_000)

@@ -18,7 +18,7 @@ from duecast.model.dataset import Dataset
 from duecast.model.orders import Duty, Fetch, Orders, Pull
 from duecast.mover import protocol
 from duecast.mover.protocol import MANIFEST, STREAM_MARK, STREAM_PREFACE, Ask, Have, Pace
-from duecast.mover.state_machine.inlet import Inlet
+from duecast.mover.state_machine.incoming_link import IncomingLink
 from duecast.mover.storage import chunks
 from tests.mover import impostors
 from tests.mover.rig import CHUNK_BYTES, Rig, until
@@ -31,7 +31,7 @@ RATE_BPS, MB = 2 * 10**9, 10**6
 
 @pytest.fixture
 async def fast(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> AsyncIterator[Rig]:
-    monkeypatch.setattr(Inlet, "streams", 5)
+    monkeypatch.setattr(IncomingLink, "streams", 5)
     rig = Rig(tmp_path, "a-b b-c", rate_bps=RATE_BPS, chunk_bytes=6 * MB)
     try:
         await rig.start_leader()
@@ -140,7 +140,7 @@ async def test_a_stream_with_no_ticket_is_closed(rig: Rig) -> None:
                 assert not await asyncio.get_running_loop().sock_recv(stranger, 100)
 
 
-async def test_a_slow_read_for_work_ahead_holds_up_no_booking(rig: Rig, monkeypatch: pytest.MonkeyPatch) -> None:
+async def test_a_slow_read_for_backfill_holds_up_no_booking(rig: Rig, monkeypatch: pytest.MonkeyPatch) -> None:
     slow = await rig.publish("a", write_noise(rig.data / "slow" / "file", 5 * CHUNK_BYTES).parent)
     urgent, read = await rig.publish_noise("a", 5 * CHUNK_BYTES), chunks.ChunkSource.read
     reading, released = threading.Event(), threading.Event()

@@ -19,7 +19,7 @@ from duecast.model.api import RequestView
 from duecast.model.causes import Cause, Loss, SiteDown
 from duecast.model.events import Event
 from duecast.model.orders import Inventory, Orders
-from duecast.mover.state_machine.instructions import LastCall
+from duecast.mover.state_machine.instructions import DeadlineCheck
 from duecast.mover.state_machine.state import MoverCore
 from duecast.mover.state_machine.stock import Stock
 from duecast.mover.state_machine.suspects import Suspects
@@ -206,7 +206,7 @@ BUGS = {
     "a mover never warns": Bug(
         MoverCore,
         "drain",
-        lambda real, core, now_s: [each for each in real(core, now_s) if not isinstance(each, LastCall)],
+        lambda real, core, now_s: [each for each in real(core, now_s) if not isinstance(each, DeadlineCheck)],
         ("the mover raises a miss",),
     ),
     "a promise is not ordered": _orders(

@@ -15,7 +15,7 @@ from duecast.model.events import Event
 from duecast.model.orders import Inventory, Orders, rate_at
 from duecast.mover.protocol import MANIFEST, Ask, ToSender
 from duecast.mover.state_machine.stock import Stored
-from duecast.mover.state_machine.troubles import MOST_KEPT
+from duecast.mover.state_machine.troubles import MAX_KEPT
 from tests.controller.state_machine.replicated import believed_holdings
 from tests.seeded.outages import Outage, Outages
 from tests.seeded.parts import File
@@ -59,7 +59,7 @@ class Checker:
         self._granted_s: defaultdict[tuple[str, str], list[float]] = defaultdict(list)
         """For each (site, folder), when its removal was granted."""
         self._warned: dict[tuple[str, str], str] = {}
-        self._last_calls: set[tuple[str, str]] = set()
+        self._deadline_checks: set[tuple[str, str]] = set()
         self.untold: dict[str, str] = {}
         """The troubles that have not become events, each with its site. A mover that is killed may lose its own."""
         self.garblings: list[Outage] = []
@@ -277,7 +277,7 @@ class Checker:
         """Returns the trouble's text. A mover keeps only so many."""
         self._world.counts["trouble"] += 1
         text = f"trouble {self._world.counts['trouble']}"
-        if sum(at == site for at in self.untold.values()) < MOST_KEPT // 2:
+        if sum(at == site for at in self.untold.values()) < MAX_KEPT // 2:
             self.untold[text] = site
         return text
 
@@ -286,9 +286,9 @@ class Checker:
         if connected_s <= since_s and not self.outages.leaderless_s(since_s):
             self._reached_s[site] = since_s
 
-    def last_call(self, request: str, site: str) -> None:
-        self._world.tell("last call", f"{request} {site}")
-        self._last_calls.add((request, site))
+    def deadline_check(self, request: str, site: str) -> None:
+        self._world.tell("deadline check", f"{request} {site}")
+        self._deadline_checks.add((request, site))
 
     def _falls_due(self, promise: Promised) -> None:
         for site in [each.site for each in promise.view.destinations if not promise.cancelled]:
@@ -306,11 +306,11 @@ class Checker:
         leaderless = self.outages.leaderless_s(promise.given_s) > settings.round_s / 2
         self.require(news or leaderless, "no miss without a fault", f"{about}: {self._warned.get(about)}")
         # The leader and the mover must each raise it if they can. If neither can, the waiting client does.
-        last_call_s = promise.due_s - settings.last_call_s
-        self.require(about in self._warned or self.outages.at(CONTROL, last_call_s), "no silent miss", about)
-        untellable = self.outages.at(CONTROL, last_call_s) and self._reached_s[site] < promise.given_s
-        if (view.id in self._told[site] or not untellable) and not self.outages.at(site, last_call_s):
-            self.require(about in self._last_calls, "the mover raises a miss", about)
+        deadline_check_s = promise.due_s - settings.deadline_check_s
+        self.require(about in self._warned or self.outages.at(CONTROL, deadline_check_s), "no silent miss", about)
+        untellable = self.outages.at(CONTROL, deadline_check_s) and self._reached_s[site] < promise.given_s
+        if (view.id in self._told[site] or not untellable) and not self.outages.at(site, deadline_check_s):
+            self.require(about in self._deadline_checks, "the mover raises a miss", about)
 
     # Promise 4: within the declared capacity.
 

@@ -72,7 +72,7 @@ class SharingMover(Mover):
         if claim.chunk == MANIFEST or (stored and not stored.held >> claim.chunk & 1):
             super()._write(claim)
         else:
-            self.core.intake.settled(claim)
+            self.core.downloads.settled(claim)
 
     def _land(self, dataset: str) -> None:
         if dataset in self.disk.stored:
@@ -97,11 +97,11 @@ class SiteChecker(Checker):
         world, allowed_bps = self._world, defaultdict[tuple[str, str], int](int)
         world.after(0.02, self._watch_budgets)
         for name, receiver in self.movers.items():
-            for peer, inlet in receiver.core.intake.inlets.items() if receiver.running else ():
+            for peer, incoming in receiver.core.downloads.incoming_links.items() if receiver.running else ():
                 sender = self.movers[peer]
-                if inlet.rate_bps and sender.running and not (self._is_cut_off(name) and self._is_cut_off(peer)):
+                if incoming.rate_bps and sender.running and not (self._is_cut_off(name) and self._is_cut_off(peer)):
                     serve_bps = sender.core.serve_bps(name, sender.clock_s) if sender.core.orders else 0
-                    allowed_bps[self._site_of[peer], self._site_of[name]] += min(inlet.rate_bps, serve_bps)
+                    allowed_bps[self._site_of[peer], self._site_of[name]] += min(incoming.rate_bps, serve_bps)
         for (a, b), rate_bps in allowed_bps.items():
             self.require(rate_bps <= world.neighbours[a][b], "movers share a link's budget", (a, b, rate_bps))
             since_s, declared_bps = self.declared.get(frozenset((a, b)), (0.0, rate_bps))
@@ -166,8 +166,8 @@ class SiteChecker(Checker):
     def damaged(self, site: str) -> None:
         super().damaged(self._site_of[site])
 
-    def last_call(self, request: str, site: str) -> None:
-        super().last_call(request, self._site_of[site])
+    def deadline_check(self, request: str, site: str) -> None:
+        super().deadline_check(request, self._site_of[site])
 
     def adopted(self, mover: str, orders: Orders) -> None:
         super().adopted(mover, orders)

@@ -13,7 +13,7 @@ from duecast.model.dataset import Dataset
 from duecast.model.orders import INVITATION, Inventory, Orders
 from duecast.mover.control.sessions import REPORT_GAP_S
 from duecast.mover.protocol import MANIFEST, Have, Pong, Refusal
-from duecast.mover.state_machine.instructions import Free, HangUp, Land, LastCall, Reoffer, Send
+from duecast.mover.state_machine.instructions import DeadlineCheck, Free, HangUp, Land, Reoffer, Send
 from duecast.mover.state_machine.picker import ANY
 from duecast.mover.state_machine.state import MoverCore, ReportStream
 from duecast.mover.state_machine.stock import Claim, Stored
@@ -62,7 +62,7 @@ class Mover(Process):
         boot = f"{world.rng.getrandbits(64):x}"
         self.core = MoverCore(site := world.site_of[name], boot, world.peers[site], world.settings, self.clock_s, name)
         self.core.timing.piece_s = world.settings.slot_s / PIECES_PER_SLOT
-        self._inlets: dict[str, End] = {}
+        self._incoming_links: dict[str, End] = {}
         self._senders: dict[str, Sender] = {}
         self._parts: dict[str, Parts] = {}
         self.control: End | None = None
@@ -84,16 +84,16 @@ class Mover(Process):
         return self.world.now_s + self._clock_offset_s
 
     def _tick(self) -> None:
-        self.core.intake.room_bytes = self.disk.free_bytes
+        self.core.downloads.room_bytes = self.disk.free_bytes
         self.core.tick(self.clock_s)
         self._act()
 
     def _beat(self) -> None:
         for neighbour in self.core.nominal_bps:
-            if neighbour not in self._inlets and (end := self.world.dial(self, neighbour)):
-                self._inlets[neighbour] = end
+            if neighbour not in self._incoming_links and (end := self.world.dial(self, neighbour)):
+                self._incoming_links[neighbour] = end
                 end.on_message, end.on_close = partial(self._take, neighbour), partial(self._lose, neighbour)
-                self.core.intake.connected(neighbour, self.clock_s)
+                self.core.downloads.connected(neighbour, self.clock_s)
                 self._act()
         if self.control and self.world.now_s - self._heard_s > min(self.world.settings.silence_s, 2.0):
             self.control.close()
@@ -126,11 +126,11 @@ class Mover(Process):
     def _act(self) -> None:
         for instruction in self.core.drain(self.clock_s):
             match instruction:
-                case Send(neighbour, message) if neighbour in self._inlets:
+                case Send(neighbour, message) if neighbour in self._incoming_links:
                     self.checker.asked(self.name, message)
-                    self._inlets[neighbour].send(message)
+                    self._incoming_links[neighbour].send(message)
                 case HangUp(neighbour):
-                    self._inlets[neighbour].close()
+                    self._incoming_links[neighbour].close()
                 case Land(dataset):
                     self.after(self.disk.write_s, partial(self._land, dataset))
                 case Free(dataset):
@@ -142,8 +142,8 @@ class Mover(Process):
                 case Reoffer():
                     for sender in self._senders.values():
                         sender.reoffer()
-                case LastCall(request):
-                    self.checker.last_call(request, self.name)
+                case DeadlineCheck(request):
+                    self.checker.deadline_check(request, self.name)
         if self.core.has_news and not self._report_due and self.control and self.control.open:
             self._report_due = True
             self.after(max(0.0, self._reported_s + REPORT_GAP_S - self.world.now_s), self._report)
@@ -180,14 +180,14 @@ class Mover(Process):
         self._senders[end.far_machine] = Sender(self, end, self._wires[self.name, end.far_machine])
 
     def _lose(self, neighbour: str) -> None:
-        del self._inlets[neighbour]
-        self.core.intake.disconnected(neighbour)
+        del self._incoming_links[neighbour]
+        self.core.downloads.disconnected(neighbour)
 
     def _take(self, neighbour: str, message: Piece | Filler | Have | Refusal | Pong) -> None:
-        intake, now_s = self.core.intake, self.clock_s
+        downloads, now_s = self.core.downloads, self.clock_s
         match message:
             case Piece(serial, sent_s, last, size_bytes):
-                claim = intake.piece(neighbour, serial, size_bytes, last=last, sent_s=sent_s, now_s=now_s)
+                claim = downloads.piece(neighbour, serial, size_bytes, last=last, sent_s=sent_s, now_s=now_s)
                 if claim and claim.chunk != MANIFEST:
                     fails = self._happens("write failed", self.disk.failing_write_share)
                     self._parts_of(claim.stock.dataset).write(
@@ -197,13 +197,13 @@ class Mover(Process):
                     self._written_s = max(self._written_s, self.world.now_s + self.disk.write_s)
                     self.after(self._written_s - self.world.now_s, partial(self._write, claim))
             case Filler(last, size_bytes):
-                intake.filler(neighbour, size_bytes, last, now_s)
+                downloads.filler(neighbour, size_bytes, last, now_s)
             case Have():
-                intake.offered(neighbour, message, now_s)
+                downloads.offered(neighbour, message, now_s)
             case Refusal(serial):
-                intake.refused(neighbour, serial, now_s)
+                downloads.refused(neighbour, serial, now_s)
             case Pong():
-                intake.ponged(neighbour, message, now_s)
+                downloads.ponged(neighbour, message, now_s)
         self._act()
 
     def _tell_neighbours(self, dataset: str) -> None:
@@ -233,7 +233,7 @@ class Mover(Process):
             return
         stored = self.disk.stored.get(dataset.id, Stored(dataset))
         if self.disk.garbled_share and self.world.rng.random() < self.disk.garbled_share:
-            self.core.intake.shun(claim, self.clock_s)
+            self.core.downloads.shun(claim, self.clock_s)
             self.core.trouble(self.checker.troubled(self.name))
         elif claim.chunk == MANIFEST:
             self._store(stored)
@@ -243,8 +243,8 @@ class Mover(Process):
             self.checker.confirmed(self.name, claim.chunk, self.disk.files[dataset.id])
             self.world.counts["chunk resumed" if claim.resumed_bytes else "chunk"] += 1
             self._store(stored._replace(held=stored.held | 1 << claim.chunk))
-        self.core.intake.settled(claim)
-        self.core.intake.room_bytes = self.disk.free_bytes
+        self.core.downloads.settled(claim)
+        self.core.downloads.room_bytes = self.disk.free_bytes
         self._act()
 
     def _land(self, dataset: str) -> None:

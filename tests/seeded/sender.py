@@ -1,11 +1,11 @@
-"""Stands in for a sender's shell and lanes (transfer.sender) around the real Outlet, on a wire that may be slow."""
+"""Stands in for a sender's shell and lanes around the real OutgoingLink, on a wire that may be slow."""
 
 import math
 from dataclasses import dataclass, field
 from typing import TYPE_CHECKING, NamedTuple
 
 from duecast.mover.protocol import FILLER, MANIFEST, Ask, Probe, ToSender
-from duecast.mover.state_machine.outlet import Drop, Grant, Outlet
+from duecast.mover.state_machine.outgoing_link import Drop, Grant, OutgoingLink
 from duecast.mover.state_machine.pacer import Pacer
 from duecast.mover.state_machine.packets import Packets
 from tests.seeded.world import End
@@ -40,7 +40,7 @@ class Wire:
 class Sender:
     def __init__(self, mover: "Mover", end: End, wire: Wire) -> None:
         self._mover, self._world, self._core, self._wire, self.end = mover, mover.world, mover.core, wire, end
-        self._outlet = Outlet(end.far_machine, mover.core, wire.pacer, self._size_of)
+        self._outgoing = OutgoingLink(end.far_machine, mover.core, wire.pacer, self._size_of)
         self._reading: dict[int, Ask] = {}
         self._wake_s = math.inf
         end.on_message = self._listen
@@ -50,30 +50,30 @@ class Sender:
 
     def _listen(self, message: ToSender) -> None:
         if isinstance(message, Ask | Probe):  # a lane opens in no time
-            self._outlet.progressed(getattr(message, "lane", 0), 0, Packets(), finished=False)
-        self._outlet.hear(message, self._mover.clock_s)
+            self._outgoing.progressed(getattr(message, "lane", 0), 0, Packets(), finished=False)
+        self._outgoing.hear(message, self._mover.clock_s)
         self._act()
 
     def reoffer(self) -> None:
-        self._outlet.reoffer()
+        self._outgoing.reoffer()
         self._act_after(0.0)
 
     def notice(self, dataset: str) -> None:
-        if self._outlet.notice(dataset):
+        if self._outgoing.notice(dataset):
             self._act_after(0.0)
 
     def _act(self) -> None:
-        while self.end.open and (steps := self._outlet.drain(self._mover.clock_s)):
+        while self.end.open and (steps := self._outgoing.drain(self._mover.clock_s)):
             for step in steps:
                 if isinstance(step, Grant):
                     self._send(step)
-                    self._outlet.progressed(step.lane, 0, Packets(), finished=True)
+                    self._outgoing.progressed(step.lane, 0, Packets(), finished=True)
                 elif isinstance(step, Drop):
                     self._reading.pop(step.serial, None)
                 else:
                     self.end.send(step)
         if self.end.open:
-            self._act_after(self._outlet.wake_s - self._mover.clock_s + 1e-6)
+            self._act_after(self._outgoing.wake_s - self._mover.clock_s + 1e-6)
 
     def _act_after(self, wait_s: float) -> None:
         def wake() -> None:
@@ -92,10 +92,10 @@ class Sender:
         if (ask := grant.start or self._reading.pop(grant.serial, None)) is None:
             return None
         if ask.chunk != MANIFEST and not self._mover.read(ask.dataset, ask.chunk):
-            return self._outlet.refuse(ask.serial)
+            return self._outgoing.refuse(ask.serial)
         if not grant.last:
             self._reading[ask.serial] = ask
-        self._mover.checker.sent(self._mover.name, self.end.far_machine, self._outlet.rate_bps(now_s))
+        self._mover.checker.sent(self._mover.name, self.end.far_machine, self._outgoing.rate_bps(now_s))
         return self._transmit(Piece(grant.serial, now_s, grant.last, grant.size_bytes))
 
     def _transmit(self, piece: Piece | Filler) -> None:

@@ -15,7 +15,7 @@ from tests.seeded.trial import run_trial, run_trials
 SEEDS = range(300)
 MUST_HAPPEN = (
     *("on time", "missed", "refused", "offer taken", "cancelled", "repaired", "on_track", "replica deleted"),
-    *("chunk resumed", "last call", "capacity_measured", "declared loss", "hidden loss", "partition"),
+    *("chunk resumed", "deadline check", "capacity_measured", "declared loss", "hidden loss", "partition"),
     *("struck in a replan", "struck between orders", "commit lost", "commit unacknowledged", "deposed"),
     *("mover killed", "mover frozen", "old disk", "empty disk", "disk full", "damage found"),
     *("warm takeover", "cold takeover"),

@@ -28,7 +28,7 @@ class World:
         self.cut_off_until_s: defaultdict[str, float] = defaultdict(float)
         self.now_s = 0.0
         self.bookings_only = False
-        """Movers are told of no work ahead, so that idle links cannot hide a bad plan."""
+        """Movers are told of no backfill, so that idle links cannot hide a bad plan."""
         self.story: list[str] = []
         self.counts: Counter[str] = Counter()
         """How often each kind of thing happened, to show that a set of trials reached what it is meant to."""

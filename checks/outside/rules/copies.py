@@ -46,7 +46,7 @@ def no_silent_miss(facts: Facts) -> Findings:
         word = [h for h in facts.events_of(request, "will_miss", "on_track") if h.event.get("site") == site]
         standing = [heard.event for heard in word if heard.heard_s <= promised_s][-1:]
         warned = any(event["kind"] == "will_miss" and event.get("detail") for event in standing)
-        # With no leader at the last call, it is for the waiting client to raise the miss: it gets no answer.
+        # With no leader at the deadline check, it is for the waiting client to raise the miss: it gets no answer.
         unanswered = not any(promised_s - SLOT_S / 8 <= c.answered_s <= promised_s for c in facts.views[request])
         excused = unanswered and facts.faults(promised_s - SLOT_S, promised_s, "controller", "quorum")
         shown = sites(facts.record.final.get(request, yes.body))[site]

@@ -77,7 +77,7 @@ class _LateDestination:
             findings.violated(Check.MISS_EXPLAINED, f"{who} was late, and no fault took anything that it relied on")
             return Miss(self._copy.request.id, self._site, UNEXPLAINED, notice_s)
         named = [fault for fault in excuses if any(self._names(warning, fault) for warning in self._warnings)]
-        # A hidden fault cannot be named, and a last call with no typed cause says only that time is up.
+        # A hidden fault cannot be named, and a deadline check with no typed cause says only that time is up.
         must_name = notice_s > self._slot_s / 2 or any(warning.why for warning in self._warnings)
         if false := next(self._false_claims(), None):
             findings.violated(Check.CAUSE_IS_TRUE, f"{who} was blamed on {false}")

@@ -19,7 +19,7 @@ from duecast.model.events import Event
 from duecast.model.units import format_duration, format_size, format_time
 
 _FAULTS = ("site_down", "site_up", "site_trouble", "capacity_declared", "capacity_measured", "leader")
-MOST_HOPS = 30
+MAX_HOPS = 30
 
 
 class Story(Struct, frozen=True):
@@ -109,9 +109,9 @@ def _waiting(view: RequestView) -> RenderableType:
 
 def _bookings(view: RequestView) -> list[RenderableType]:
     table = words.table("link", ">size", "from", "until")
-    for hop in sorted(view.hops, key=lambda hop: hop.start)[:MOST_HOPS]:
+    for hop in sorted(view.hops, key=lambda hop: hop.start)[:MAX_HOPS]:
         table.add_row(
             f"{hop.source}→{hop.target}", format_size(hop.size_bytes), words.when(hop.start), words.when(hop.end)
         )
-    hidden = len(view.hops) - MOST_HOPS
+    hidden = len(view.hops) - MAX_HOPS
     return [table, f"and {hidden} more; --json has them all"] if hidden > 0 else [table]

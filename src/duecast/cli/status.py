@@ -15,7 +15,7 @@ from duecast.model.api import LinkView, RequestView, Status
 from duecast.model.resources import Speeds
 from duecast.model.units import format_duration, format_rate, format_size
 
-MOST_ROWS = 10
+MAX_ROWS = 10
 
 
 @click.command()
@@ -31,7 +31,7 @@ async def status(session: Session, all_sites: bool, all_links: bool) -> Exit:
     troubled: list[RequestView] = []
     if (seen.at_risk or seen.will_miss) and not session.as_json:
         for state in "will_miss", "at_risk":
-            troubled += (await first_requests(session, MOST_ROWS - len(troubled), state))[0]
+            troubled += (await first_requests(session, MAX_ROWS - len(troubled), state))[0]
     session.answer(seen, *describe(seen, troubled, all_sites=all_sites, all_links=all_links))
     return Exit.WILL_MISS if seen.will_miss else Exit.OK
 
@@ -46,7 +46,7 @@ def describe(
     if all_sites:
         parts += ["", _sites(seen)]
         parts += ["", _movers(seen)] if any(site.movers for site in seen.sites) else []
-    if links := seen.links if all_links else slow[: 2 * MOST_ROWS]:
+    if links := seen.links if all_links else slow[: 2 * MAX_ROWS]:
         parts += ["", _links(links)]
     return parts
 
@@ -84,7 +84,7 @@ def _jobs(seen: Status) -> str:
         for site in seen.sites
         for job in site.jobs
     )
-    return "\n".join(itertools.islice(jobs, MOST_ROWS))
+    return "\n".join(itertools.islice(jobs, MAX_ROWS))
 
 
 def _movers_at_work(seen: Status) -> Text:

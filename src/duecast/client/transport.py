@@ -92,7 +92,7 @@ class Transport:
         self._under_way = 0
         self._session: aiohttp.ClientSession | None = None
         self._clock_offset_s = time.time() - time.monotonic()
-        self.last_call_s = 1.0
+        self.deadline_check_s = 1.0
 
     def now_s(self) -> float:
         """The cluster's clock as last heard, carried on by a clock that nobody can set."""
@@ -193,7 +193,7 @@ class Transport:
         race.answer.set_result(reply)
         if clock_s := _number(reply.headers.get(protocol.CLOCK_HEADER)):
             self._clock_offset_s = clock_s - time.monotonic()
-        self.last_call_s = _number(reply.headers.get(protocol.LAST_CALL_HEADER)) or self.last_call_s
+        self.deadline_check_s = _number(reply.headers.get(protocol.DEADLINE_CHECK_HEADER)) or self.deadline_check_s
         # By name if we can, since we may know the leader at another address than its peers do.
         named = identity("controller", reply.headers.get(protocol.LEADER_HEADER, ""))
         told = reply.headers.get(protocol.LEADER_ADDRESS_HEADER, address)

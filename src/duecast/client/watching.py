@@ -23,8 +23,8 @@ async def follow(
     """Yields `view`, and each different one until the request has ended."""
     yield view
     while view.state == "active":
-        # A poll and its grace take 3/4 of the last call, so the alarm still comes before the promise.
-        await asyncio.sleep(min(POLL_S, transport.last_call_s / 4))
+        # A poll and its grace take 3/4 of the deadline check, so the alarm still comes before the promise.
+        await asyncio.sleep(min(POLL_S, transport.deadline_check_s / 4))
         poll = asyncio.create_task(_insist(get))
         try:
             await asyncio.wait((poll,), timeout=_until_alarm_s(view, transport))
@@ -48,7 +48,7 @@ async def _insist(get: Callable[[], Awaitable[RequestView]]) -> RequestView:
 
 def _until_alarm_s(view: RequestView, transport: Transport) -> float:
     promised_s = (view.promised or view.deadline).timestamp()
-    return max(promised_s - transport.last_call_s - transport.now_s(), min(transport.last_call_s / 2, 2.0))
+    return max(promised_s - transport.deadline_check_s - transport.now_s(), min(transport.deadline_check_s / 2, 2.0))
 
 
 def _warned(view: RequestView) -> RequestView:

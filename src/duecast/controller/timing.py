@@ -34,8 +34,8 @@ def check_timing(settings: Settings, lease_s: float) -> None:
         raise Invalid(
             "settings.ahead_slots", f"orders reach {reach_s:g} s ahead, but a failover can take {failover_s:g} s"
         )
-    if (lag_s := settings.heartbeat_s + tick_s(settings)) >= settings.last_call_s:
+    if (lag_s := settings.heartbeat_s + tick_s(settings)) >= settings.deadline_check_s:
         raise Invalid(
             "settings.rounds",
-            f"a miss is called {settings.last_call_s:g} s before the promise, but noticing it can take {lag_s:g} s",
+            f"a miss is called {settings.deadline_check_s:g} s before the promise, but noticing can take {lag_s:g} s",
         )

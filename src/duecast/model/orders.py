@@ -22,7 +22,7 @@ KNOCK, FOLLOW, INVITATION = "knock", "follow", "report"
 MAX_INVENTORY_BYTES = 1 << 20
 """The largest message that a controller takes from a mover. A site with more to report sends several."""
 
-MOST_TROUBLES = 10
+MAX_TROUBLES = 10
 """In one inventory."""
 
 Rates: TypeAlias = tuple[tuple[float, int], ...]

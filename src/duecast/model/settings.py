@@ -91,7 +91,7 @@ class Settings(Struct, frozen=True, kw_only=True):
         return min(2.0, self.round_s / 4)
 
     @property
-    def last_call_s(self) -> float:
+    def deadline_check_s(self) -> float:
         """A destination that is not complete this long before its promise is reported as a miss, whatever the cause.
 
         Bookings end a whole round before the promise, so this never fires while the plan holds.

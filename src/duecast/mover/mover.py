@@ -12,11 +12,11 @@ from duecast.mover.control import saved_orders
 from duecast.mover.control.sessions import Control
 from duecast.mover.server import Server
 from duecast.mover.state_machine.instructions import (
+    DeadlineCheck,
     Free,
     HangUp,
     Instruction,
     Land,
-    LastCall,
     OpenLane,
     Reoffer,
     Scheduled,
@@ -27,8 +27,8 @@ from duecast.mover.storage.keeper import Keeper, on
 from duecast.mover.storage.news import News
 from duecast.mover.storage.scrubber import scrub
 from duecast.mover.transfer.dialer import Dialer
-from duecast.mover.transfer.inbox import Inbox
 from duecast.mover.transfer.receiver import Receiver
+from duecast.mover.transfer.write_buffer import WriteBuffer
 from duecast.mover.workers import cores
 
 log = logging.getLogger(__name__)
@@ -46,11 +46,11 @@ class Mover:
     def __init__(self, cluster: Cluster, keeper: Keeper, dialer: Dialer) -> None:
         self._cluster, self._keeper, self._core = cluster, keeper, keeper.core
         self._core.space.limit_bytes = cluster.space_bytes(self._core.site)
-        self._inbox = Inbox(keeper)
+        self._write_buffer = WriteBuffer(keeper)
         self._control = Control(self._core, dialer, self._obey, len(cluster.sites))
         self._server = Server(cluster, dialer, keeper, self._control, self._status)
         self._receivers = {
-            name: Receiver(name, keeper, self._inbox, dialer, self._act, self._server.charge)
+            name: Receiver(name, keeper, self._write_buffer, dialer, self._act, self._server.charge)
             for name in self._core.nominal_bps
         }
         self._due = asyncio.Event()
@@ -60,9 +60,9 @@ class Mover:
     async def run(self) -> None:
         """Says nothing to anyone until it knows what it really has."""
         keeper = self._keeper
-        for inlet in self._core.intake.inlets.values():
-            inlet.max_lanes = cores()
-            if inlet.is_fast:
+        for incoming in self._core.downloads.incoming_links.values():
+            incoming.max_lanes = cores()
+            if incoming.is_fast:
                 keeper.threads.workers.warm_up()
         site = self._core.site
         is_shared, folder = self._cluster.shares_store(site), self._cluster.store_of(self._core.mover) / "news"
@@ -71,7 +71,12 @@ class Mover:
         if news:
             await news.identify_store()
         keeper.spawn(self._server.run())
-        for job in self._inbox.run, self._tick, self._count_space, *(each.run for each in self._receivers.values()):
+        for job in (
+            self._write_buffer.run,
+            self._tick,
+            self._count_space,
+            *(each.run for each in self._receivers.values()),
+        ):
             keeper.spawn(job())
         if self._cluster.sites[self._core.site].s3:
             keeper.spawn(keeper.watch_buckets())
@@ -86,7 +91,7 @@ class Mover:
         keeper, until_s = self._keeper, time.monotonic() + self.recovery_s
         await keeper.recover(self.recovery_s)
         await calibrate(keeper, until_s - time.monotonic())
-        await self._inbox.count_space()
+        await self._write_buffer.count_space()
         await self._restore_orders()
 
     def _start_site_jobs(self) -> None:
@@ -121,7 +126,7 @@ class Mover:
                 keeper.free(dataset)
             case Reoffer():
                 self._server.reoffer()
-            case LastCall(request, _, _, cause):
+            case DeadlineCheck(request, _, _, cause):
                 log.error("%s will miss its promise at %s: %s", request, site, cause)
                 keeper.record.write("will_miss", {"request": request, "site": site, "cause": cause})
             case Scheduled(neighbour, slot, size_bytes):
@@ -155,7 +160,7 @@ class Mover:
     async def _count_space(self) -> None:
         while True:
             await asyncio.sleep(self._core.settings.heartbeat_s)
-            await self._inbox.count_space()
+            await self._write_buffer.count_space()
 
     async def _sweep(self) -> None:
         while True:
@@ -199,23 +204,23 @@ class Mover:
             "leader": self._control.leader,
             "through": self._control.through,
             "obeying": core.obeying,
-            "free_bytes": self._inbox.free_bytes,
-            "received_bytes": core.intake.received_bytes,
+            "free_bytes": self._write_buffer.free_bytes,
+            "received_bytes": core.downloads.received_bytes,
             "speeds": core.speedometer.speeds,
             "jobs": core.jobs,
             "will_miss": [
                 call
-                for call in core.last_calls.raised.values()
+                for call in core.deadline_checks.raised.values()
                 if call.request not in core.stocks[call.dataset].checked_for
             ],
             "links": {
                 name: {
-                    "connected": inlet.connected,
-                    "rate_bps": inlet.rate_bps,
-                    "asked": len(inlet.claims),
-                    "streams": [lane.streams for lane in inlet.lanes.values()],
+                    "connected": incoming.connected,
+                    "rate_bps": incoming.rate_bps,
+                    "asked": len(incoming.claims),
+                    "streams": [lane.streams for lane in incoming.lanes.values()],
                 }
-                for name, inlet in core.intake.inlets.items()
+                for name, incoming in core.downloads.incoming_links.items()
             },
             "datasets": {
                 dataset: {"chunks": stock.dataset.chunks, "held": stock.held.bit_count(), "landed": stock.landed}

@@ -57,7 +57,7 @@ class Feed:
         self._shared = self._pickle_shared()
 
     def take(self) -> bytes | None:
-        """All that has changed since the last call, or None if nothing has."""
+        """All that has changed since the deadline check, or None if nothing has."""
         planner, touched, whole = self.planner, self.planner.touched, dict[str, Any]()
         assert touched
         if (rates := planner.timetable.rates) != self._rates:

@@ -154,7 +154,7 @@ class Planner:
             self.changed, self._sandboxed = changed, None
 
     def take_proposal(self) -> Proposal:
-        """The plans that were kept in the sandbox since the last call."""
+        """The plans that were kept in the sandbox since the deadline check."""
         changed, self.changed = self.changed, {}
         return {promise.id: promise.plan for promise in changed}
 

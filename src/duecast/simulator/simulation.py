@@ -99,7 +99,7 @@ class Simulation:
 
     @property
     def _alarm_s(self) -> float:
-        return max(self.core.next_last_call_s, self._leader_from_s)
+        return max(self.core.next_deadline_check_s, self._leader_from_s)
 
     def _next_action(self) -> None:
         if self._agenda and self._agenda[0][0] <= self._alarm_s:

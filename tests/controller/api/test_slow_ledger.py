@@ -15,7 +15,7 @@ from tests.controller.shell import shell_around
 from tests.controller.state_machine.stage import Stage
 
 
-async def test_a_read_that_is_held_up_past_the_last_call_shows_the_miss() -> None:
+async def test_a_read_that_is_held_up_past_the_deadline_check_shows_the_miss() -> None:
     stage = Stage("a-b")
     view = stage.promise("a", "b", 10, 60)
     stage.wait(54)

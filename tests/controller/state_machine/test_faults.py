@@ -403,7 +403,7 @@ def test_there_is_no_doubt_about_a_lost_copy_or_a_declared_loss() -> None:
     assert stage.states(declared) == {"c": "will_miss"}
 
 
-def test_a_slow_ledger_brings_the_last_call_forward_for_a_site_that_lacks_chunks() -> None:
+def test_a_slow_ledger_brings_the_deadline_check_forward_for_a_site_that_lacks_chunks() -> None:
     stage = Stage("a-b a-c")
     view = stage.promise("a", "b c", 10, 60)
     stage.verify("c", view.dataset, view.dataset.whole)

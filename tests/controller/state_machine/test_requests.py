@@ -19,7 +19,7 @@ def fetched(stage: Stage, site: str, neighbour: str) -> int:
     return sum(fetch.end - fetch.first for fetch in pull.fetches if not fetch.booked)
 
 
-def test_work_ahead_is_ordered_but_only_a_verified_chunk_frees_its_booking() -> None:
+def test_backfill_is_ordered_but_only_a_verified_chunk_frees_its_booking() -> None:
     stage = Stage("a-b")
     view = stage.promise("a", "b", 800, 1000)
     stage.wait(40)

@@ -5,7 +5,7 @@ import pytest
 from duecast.controller.state_machine import Core
 from duecast.model.orders import Inventory
 from duecast.mover.state_machine.state import MoverCore
-from duecast.mover.state_machine.troubles import MOST_KEPT
+from duecast.mover.state_machine.troubles import MAX_KEPT
 from tests.controller.state_machine.stage import RATE_BPS, Stage
 
 
@@ -67,4 +67,4 @@ def test_many_troubles_come_a_few_at_a_time_and_their_number_is_bounded() -> Non
     site.connect()
     site.core.trouble("later")
     site.connect()
-    assert told(stage.core) == [*map(str, range(MOST_KEPT)), "later"]
+    assert told(stage.core) == [*map(str, range(MAX_KEPT)), "later"]

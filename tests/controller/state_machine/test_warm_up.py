@@ -1,4 +1,4 @@
-"""A leader that compiles a kernel answers nothing, and makes no last call, for seconds."""
+"""A leader that compiles a kernel answers nothing, and makes no deadline check, for seconds."""
 
 import subprocess
 import sys

@@ -30,12 +30,12 @@ class Story:
     def __init__(self, stored: Stored | None = Stored(DATA)) -> None:  # noqa: B008
         self.now_s, self._version = 0.0, 0
         self.core = MoverCore("here", "boot", {"x": RATE_BPS, "y": RATE_BPS}, SETTINGS, self.now_s)
-        self.core.intake.room_bytes = 10**12
+        self.core.downloads.room_bytes = 10**12
         self._out: list[Instruction] = []
         if stored:
             self.core.holds(stored)
         for neighbour in "xy":
-            self.core.intake.connected(neighbour, self.now_s)
+            self.core.downloads.connected(neighbour, self.now_s)
 
     def orders(self, *pulls: Pull, promised_s: float | None = None, duty: bool = True, term: int = 1) -> Orders:
         self._version += 1
@@ -46,7 +46,7 @@ class Story:
         assert self.core.adopt(self.orders(*pulls, promised_s=promised_s, duty=duty), self.now_s)
 
     def offer(self, neighbour: str, chunks: Chunks = DATA.whole) -> None:
-        self.core.intake.offered(neighbour, Have(DATA.id, (), tuple(runs(chunks))), self.now_s)
+        self.core.downloads.offered(neighbour, Have(DATA.id, (), tuple(runs(chunks))), self.now_s)
 
     def wait(self, duration_s: float, alive: str = "xy") -> None:
         for _ in range(round(duration_s / self.core.timing.tick_s)):
@@ -72,13 +72,15 @@ class Story:
         return self.sent(neighbour, Ask)
 
     def piece(self, neighbour: str, ask: Ask, size_bytes: int, *, last: bool = False) -> Claim | None:
-        return self.core.intake.piece(neighbour, ask.serial, size_bytes, last=last, sent_s=self.now_s, now_s=self.now_s)
+        return self.core.downloads.piece(
+            neighbour, ask.serial, size_bytes, last=last, sent_s=self.now_s, now_s=self.now_s
+        )
 
     def deliver(self, neighbour: str, ask: Ask) -> None:
         claim = self.piece(neighbour, ask, CHUNK_BYTES - ask.offset, last=True)
         assert claim
         self.core.holds(Stored(DATA, claim.stock.held | 1 << ask.chunk))
-        self.core.intake.settled(claim)
+        self.core.downloads.settled(claim)
 
     def inventory(self, *, full: bool = False) -> Inventory:
         return self.core.inventory(full=full, free_bytes=0, date_s=0.0, now_s=self.now_s)

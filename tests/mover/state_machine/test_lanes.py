@@ -3,7 +3,7 @@
 import pytest
 
 from duecast.mover.protocol import Ping, Pong
-from duecast.mover.state_machine.inlet import Inlet
+from duecast.mover.state_machine.incoming_link import IncomingLink
 from duecast.mover.state_machine.instructions import HangUp
 from duecast.mover.state_machine.timing import Timing
 from tests.mover.state_machine.story import SETTINGS, Story, fetch, pull
@@ -16,9 +16,9 @@ from tests.mover.state_machine.story import SETTINGS, Story, fetch, pull
 def test_a_link_has_the_lanes_and_streams_that_its_rate_and_length_need(
     rate_bps: int, round_trip_s: float, cores: int, lanes: int, streams: int
 ) -> None:
-    inlet = Inlet("x", rate_bps, SETTINGS, Timing(SETTINGS), 0.0)
-    inlet.pull, inlet.round_trip_s, inlet.max_lanes = pull("x", rate_bps=rate_bps), round_trip_s, cores
-    assert (inlet.width, inlet.streams) == (lanes, streams)
+    incoming = IncomingLink("x", rate_bps, SETTINGS, Timing(SETTINGS), 0.0)
+    incoming.pull, incoming.round_trip_s, incoming.max_lanes = pull("x", rate_bps=rate_bps), round_trip_s, cores
+    assert (incoming.width, incoming.streams) == (lanes, streams)
 
 
 @pytest.mark.parametrize(
@@ -31,11 +31,11 @@ def test_a_connection_is_replaced_if_frames_get_lost_while_messages_come_and_the
     story.order(pull("x", fetch()))
     story.offer("x")
     assert story.asks("x")
-    story.core.intake.inlets["x"].listening(0, 0, 0.0, 0.0, story.now_s)
+    story.core.downloads.incoming_links["x"].listening(0, 0, 0.0, 0.0, story.now_s)
     for _ in range(30):
         story.wait(0.125)
         for ping in story.sent("x", Ping):
-            story.core.intake.ponged("x", Pong(ping.sent_s, story.now_s, 0.0, {0: sent_frames}), story.now_s)
-        if is_listening and story.core.intake.inlets["x"].lanes:
-            story.core.intake.inlets["x"].listening(0, 0, story.now_s, 0.0, story.now_s)
+            story.core.downloads.ponged("x", Pong(ping.sent_s, story.now_s, 0.0, {0: sent_frames}), story.now_s)
+        if is_listening and story.core.downloads.incoming_links["x"].lanes:
+            story.core.downloads.incoming_links["x"].listening(0, 0, story.now_s, 0.0, story.now_s)
     assert bool(story.take(HangUp)) == hangs_up

@@ -61,6 +61,6 @@ def test_a_link_that_should_be_empty_is_hung_up_if_pieces_may_be_trapped_in_it(
     story.order(*after)
     story.wait(story.core.timing.tick_s, alive="")
     if answers:
-        story.core.intake.ponged("x", Pong(story.sent("x", Ping)[-1].sent_s, story.now_s, 0.0), story.now_s)
+        story.core.downloads.ponged("x", Pong(story.sent("x", Ping)[-1].sent_s, story.now_s, 0.0), story.now_s)
     story.wait(0.9, alive="")
     assert story.take(HangUp) == ([] if answers else [HangUp("x")])

@@ -6,7 +6,7 @@ from msgspec.structs import replace
 from duecast.model.chunks import span
 from duecast.model.errors import Invalid
 from duecast.model.orders import Duty, Holding, Pull
-from duecast.mover.state_machine.instructions import Free, Land, LastCall, Scheduled
+from duecast.mover.state_machine.instructions import DeadlineCheck, Free, Land, Scheduled
 from duecast.mover.state_machine.stock import Stored
 from tests.mover.state_machine.story import CHUNK_BYTES, DATA, Story, fetch, pull
 
@@ -75,7 +75,7 @@ def test_inventories_count_up_and_carry_only_what_changed() -> None:
     ]
 
 
-def test_the_last_call_comes_once_on_the_leaders_clock_and_only_if_nothing_has_landed() -> None:
+def test_the_deadline_check_comes_once_on_the_leaders_clock_and_only_if_nothing_has_landed() -> None:
     late, landed = Story(), Story(LANDED)
     for story in late, landed:
         story.core.adopt(replace(story.orders(promised_s=1010), clock_s=1000), 0.0)
@@ -83,12 +83,12 @@ def test_the_last_call_comes_once_on_the_leaders_clock_and_only_if_nothing_has_l
             story.core.landing_ended(DATA.id, 0.0)
         story.core.hear_clock(998, 0.0)  # a heartbeat that was held up
         story.wait(8.625)
-        assert not story.take(LastCall)
+        assert not story.take(DeadlineCheck)
         story.wait(0.125)
-    assert [call.request for call in late.take(LastCall)] == ["r1"]
+    assert [call.request for call in late.take(DeadlineCheck)] == ["r1"]
     late.order(promised_s=1010)
     late.wait(1)
-    assert not late.take(LastCall) + landed.take(LastCall)
+    assert not late.take(DeadlineCheck) + landed.take(DeadlineCheck)
 
 
 def test_a_mover_that_starts_just_before_a_promise_does_not_wait_for_a_controller_to_raise_the_miss() -> None:
@@ -96,10 +96,10 @@ def test_a_mover_that_starts_just_before_a_promise_does_not_wait_for_a_controlle
     for story, promised_s in (soon, 1.0), (past, -1.0):
         story.core.adopt(story.orders(promised_s=promised_s), 0.0, fresh=False)
         story.wait(0.5)
-    assert [call.request for call in soon.take(LastCall)] == ["r1"]
-    assert not past.take(LastCall)
+    assert [call.request for call in soon.take(DeadlineCheck)] == ["r1"]
+    assert not past.take(DeadlineCheck)
     past.wait(story.core.settings.silence_s)
-    assert [call.request for call in past.take(LastCall)] == ["r1"]
+    assert [call.request for call in past.take(DeadlineCheck)] == ["r1"]
 
 
 def test_what_is_scheduled_is_what_came_plus_what_is_lacking_and_still_fits() -> None:
@@ -171,13 +171,13 @@ def test_a_replica_counts_for_a_request_only_after_a_check_that_began_after_it()
     assert not story.take(Land)
 
 
-def test_a_replica_that_cannot_be_checked_is_tried_again_and_ends_in_a_last_call() -> None:
+def test_a_replica_that_cannot_be_checked_is_tried_again_and_ends_in_a_deadline_check() -> None:
     story = Story(LANDED)
     story.order(promised_s=5)
     story.core.landing_ended(DATA.id, story.now_s, sure=False)
     story.wait(4)
     assert len(story.take(Land)) == 2
-    assert [call.request for call in story.take(LastCall)] == ["r1"]
+    assert [call.request for call in story.take(DeadlineCheck)] == ["r1"]
     assert not story.inventory(full=True).holdings[DATA.id].checked_for
 
 
@@ -221,7 +221,7 @@ def test_a_loss_is_reported_if_the_reserve_cannot_cover_it(share: float, reporte
     story.order(pull("x"))
     for _ in range(48):
         story.wait(0.125)
-        story.core.intake.inlets["x"].meter.piece(round(share * 156_250), sent_s=0.0, now_s=story.now_s)
+        story.core.downloads.incoming_links["x"].meter.piece(round(share * 156_250), sent_s=0.0, now_s=story.now_s)
     assert story.inventory().measured_bps == pytest.approx(reported)
 
 
@@ -230,7 +230,9 @@ def test_a_loss_is_urgent_news_once_and_as_soon_as_it_is_sure() -> None:
     story.order(pull("x"))
     for _ in range(48):
         story.wait(0.125)
-        story.core.intake.inlets["x"].meter.piece(93_750, sent_s=0.0, now_s=story.now_s)  # 6 Mbit/s, from a long queue
+        story.core.downloads.incoming_links["x"].meter.piece(
+            93_750, sent_s=0.0, now_s=story.now_s
+        )  # 6 Mbit/s, from a long queue
         urgent.append(story.core.has_urgent_news and story.core.has_news)
         measured.append(bool(story.inventory().measured_bps))
     assert sum(urgent) == 1

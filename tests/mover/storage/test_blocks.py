@@ -22,7 +22,7 @@ from duecast.lab.files import write_noise, write_tiny_files
 from duecast.model.errors import Conflict
 from duecast.mover.scheduler import Scheduler
 from duecast.mover.state_machine.turns import Turns
-from duecast.mover.storage import chunks, index, progress, survey
+from duecast.mover.storage import chunks, index, progress, scan
 from duecast.mover.storage.disk import DiskStore, open_store
 from duecast.mover.storage.interface import Copy, Damaged, Overtaken
 from duecast.mover.storage.tree import Tree
@@ -278,7 +278,7 @@ def test_a_repair_in_place_does_not_pass_over_damage_that_came_later(original: C
 
 @pytest.mark.parametrize("meanwhile", ["nothing", "the record is torn", "the file is edited"])
 def test_publishing_goes_on_after_a_restart(tmp_path: Path, monkeypatch: pytest.MonkeyPatch, meanwhile: str) -> None:
-    path, real, batches = write_noise(tmp_path / "file", 2_000_000), survey._hash_blocks, itertools.count()
+    path, real, batches = write_noise(tmp_path / "file", 2_000_000), scan._hash_blocks, itertools.count()
     monkeypatch.setattr(progress, "MIN_SAVED_BYTES", 0)
     with open_store(tmp_path / "store", [tmp_path]) as store, monkeypatch.context() as patch:
 
@@ -288,7 +288,7 @@ def test_publishing_goes_on_after_a_restart(tmp_path: Path, monkeypatch: pytest.
                 store.close()
             return real(*terms)  # type: ignore[arg-type]
 
-        patch.setattr(survey, "_hash_blocks", stop_late)
+        patch.setattr(scan, "_hash_blocks", stop_late)
         with pytest.raises(Conflict, match="stopping"):
             store.publish(str(path), None, 10_000)
     time.sleep(0.02)

@@ -14,7 +14,7 @@ from duecast.dataset.blocks import BLOCK_BYTES
 from duecast.lab.files import dataset_bytes
 from duecast.model.chunks import span
 from duecast.model.errors import Conflict, Invalid
-from duecast.mover.storage import chunks, index, survey, syncing
+from duecast.mover.storage import chunks, index, scan, syncing
 from duecast.mover.storage.disk import DiskStore, open_store
 from duecast.mover.storage.files import delete_tree
 from duecast.mover.storage.interface import Copy, Damaged, Overtaken
@@ -106,7 +106,7 @@ def test_a_file_that_changes_while_it_is_hashed_is_refused(
 
     (root / "file").write_bytes(b"before")
     os.utime(root / "file", (1, 1))
-    monkeypatch.setattr(survey, "FolderTree", Meddled)
+    monkeypatch.setattr(scan, "FolderTree", Meddled)
     with pytest.raises(Conflict, match="changed"):
         store.publish(str(root), None, CHUNK_BYTES)
 
@@ -131,8 +131,8 @@ def test_a_tree_that_changes_once_it_has_been_hashed_is_refused(
 
     (root / "in").mkdir(0o755)
     (root / "in" / "file").write_bytes(b"before")
-    real = survey.Hasher.manifest
-    monkeypatch.setattr(survey.Hasher, "manifest", hash_and_meddle)
+    real = scan.Hasher.manifest
+    monkeypatch.setattr(scan.Hasher, "manifest", hash_and_meddle)
     with pytest.raises(Conflict, match="changed"):
         store.publish(str(root), None, CHUNK_BYTES)
 

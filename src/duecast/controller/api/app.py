@@ -177,7 +177,7 @@ class _Api:
 
     async def sign_post(self, _request: web.Request, response: web.StreamResponse) -> None:
         controller = self._controller
-        response.headers[protocol.LAST_CALL_HEADER] = f"{controller.cluster.settings.last_call_s:g}"
+        response.headers[protocol.DEADLINE_CHECK_HEADER] = f"{controller.cluster.settings.deadline_check_s:g}"
         if leader := controller.leader:
             response.headers[protocol.LEADER_HEADER] = leader
             response.headers[protocol.LEADER_ADDRESS_HEADER] = controller.cluster.controllers[leader].address

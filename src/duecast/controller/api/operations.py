@@ -122,8 +122,8 @@ async def _as_one_decision() -> AsyncIterator[None]:
 
 
 async def _get_request(leadership: Leadership, call: Call) -> bytes:
-    """An answer waits for the ledger. If its last call passes meanwhile it would hide a miss, so it is made again."""
-    last_call_s = leadership.cluster.settings.last_call_s
+    """An answer waits for the ledger. If its deadline check passes meanwhile it would hide a miss, so it is redone."""
+    deadline_check_s = leadership.cluster.settings.deadline_check_s
 
     def look(core: Core, now_s: float) -> tuple[bytes, float]:
         view = core.request(call.path["id"], now_s)
@@ -132,11 +132,11 @@ async def _get_request(leadership: Leadership, call: Call) -> bytes:
 
     def look_again(core: Core, now_s: float) -> bytes | None:
         core.tick(now_s)
-        return None if core.last_call_is_put_off(call.path["id"]) else look(core, now_s)[0]
+        return None if core.deadline_check_is_put_off(call.path["id"]) else look(core, now_s)[0]
 
     async with _as_one_decision():
         answer, promised_s = await leadership.scheduler.ask(call.token.name, look)
-        if leadership.clock.now_s() < promised_s - last_call_s:
+        if leadership.clock.now_s() < promised_s - deadline_check_s:
             return answer
         while not (later := await leadership.scheduler.ask(call.token.name, look_again)):
             await asyncio.sleep(_PUT_OFF_STEP_S)

@@ -183,7 +183,7 @@ class Core:
                 self._warnings.tick(self.planner.now_s, 0.0)
                 lost = (self.planner.backbone.names[site] for site in self.planner.promises[record.id].given_up)
                 unwarned = any(record.standing(name).state == "on_track" for name in lost)
-                if not (unwarned or self.last_call_is_put_off(record.id)):
+                if not (unwarned or self.deadline_check_is_put_off(record.id)):
                     break
             yield WAIT
         return self.request(record.id, self.planner.now_s)
@@ -346,12 +346,12 @@ class Core:
     def takes_newcomers(self, now_s: float) -> bool:
         return self._replanner.takes_newcomers(now_s)
 
-    def last_call_is_put_off(self, request_id: str) -> bool:
+    def deadline_check_is_put_off(self, request_id: str) -> bool:
         """It must not be shown meanwhile, since it would look safe."""
         return request_id in self._warnings.deferred
 
     @property
-    def next_last_call_s(self) -> float:
+    def next_deadline_check_s(self) -> float:
         """For a caller that does not tick all the time."""
         return self._warnings.next_timer_s
 

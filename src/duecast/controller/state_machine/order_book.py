@@ -163,7 +163,7 @@ class OrderBook:
                 self._fetches.pop(link, None)
             self._renew_at_leisure(site)
 
-    def work_ahead(self, fill: Backfill, planned_s: float) -> None:
+    def order_backfill(self, fill: Backfill, planned_s: float) -> None:
         self.fill, self._planned_s = fill, planned_s
         self._fetches.clear()
         self._due_s = dict.fromkeys(range(len(self._duties)), 0.0)

@@ -191,7 +191,7 @@ class Replanner:
         for dataset, relays in ahead.relays.items():
             for record in self._requests.active.get(dataset, ())[:1]:
                 orders.pin(record.dataset, relays)
-        orders.work_ahead(ahead, began_s)
+        orders.order_backfill(ahead, began_s)
         self._requests.losses.orders_reach(orders.reach_round)
 
 

@@ -20,7 +20,7 @@ from duecast.controller.state_machine.records import Changes, DatasetRecord, Out
 from duecast.model.api import SiteView
 from duecast.model.causes import ChunksLost, Failure, Loss, MoverRestarted, SiteDown, SourceChanged
 from duecast.model.chunks import Chunks, from_runs, runs
-from duecast.model.orders import MOST_TROUBLES, Holding, Inventory, Job, MoverState
+from duecast.model.orders import MAX_TROUBLES, Holding, Inventory, Job, MoverState
 from duecast.model.resources import Space, Speeds
 from duecast.model.topology import Site
 from duecast.planner.state import Planner
@@ -316,7 +316,7 @@ class Sites:
     def tell_troubles(self, inventory: Inventory, now_s: float) -> None:
         mover = inventory.mover or inventory.site
         troubles, boot, first = (
-            inventory.troubles[:MOST_TROUBLES],
+            inventory.troubles[:MAX_TROUBLES],
             inventory.boot[:LONGEST_BOOT],
             inventory.first_trouble,
         )

@@ -152,7 +152,7 @@ class Warnings:
     ) -> None:
         self._planner, self._sites, self._orders, self._outbox = planner, sites, orders, outbox
         self._losses, self._requests = losses, requests
-        self._names, self._lead_s = planner.backbone.names, planner.settings.last_call_s
+        self._names, self._lead_s = planner.backbone.names, planner.settings.deadline_check_s
         self.troubled: dict[str, RequestRecord] = {}
         """The active requests with a destination that is at risk or will miss."""
         self.deferred: dict[str, float] = {}

@@ -42,7 +42,7 @@ class Reoffer(Struct, frozen=True):
     """Which neighbour may fetch what has changed. Tell each what there is for it now."""
 
 
-class LastCall(Struct, frozen=True):
+class DeadlineCheck(Struct, frozen=True):
     """A promise to this site is about to be missed."""
 
     request: str
@@ -59,4 +59,4 @@ class Scheduled(Struct, frozen=True):
     size_bytes: int
 
 
-Instruction: TypeAlias = Send | HangUp | OpenLane | Land | Free | Reoffer | LastCall | Scheduled
+Instruction: TypeAlias = Send | HangUp | OpenLane | Land | Free | Reoffer | DeadlineCheck | Scheduled

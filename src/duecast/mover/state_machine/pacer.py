@@ -12,7 +12,7 @@ from duecast.model.orders import Rates, rate_at
 
 CATCH_UP_S = 0.1
 """Time that was lost to a late timer or a slow read can be made up for this long."""
-MOST_DEBT_S = 1.0
+MAX_DEBT_S = 1.0
 
 
 def catch_up_s(lag_s: float, chunk_bytes: int, rate_bps: int) -> float:
@@ -43,7 +43,7 @@ class Pacer:
     def charge(self, size_bytes: float, now_s: float) -> None:
         """For what has gone without waiting its turn. It delays the next piece, unless idle time has paid for it."""
         if self._bytes_per_s:
-            self._paid_until_s = min(self._paid_until_s + size_bytes / self._bytes_per_s, now_s + MOST_DEBT_S)
+            self._paid_until_s = min(self._paid_until_s + size_bytes / self._bytes_per_s, now_s + MAX_DEBT_S)
 
 
 def capacity_bytes(rates: Rates, start_s: float, end_s: float) -> float:

@@ -1,6 +1,6 @@
 """All of a mover's decisions: which orders stand, what to land, free and report, and when to raise a miss.
 
-Tell it what happened (what neighbours do goes to its `intake`), then carry out what `drain` returns. `now_s` is
+Tell it what happened (what neighbours do goes to its `downloads`), then carry out what `drain` returns. `now_s` is
 always the mover's own monotonic clock.
 """
 
@@ -18,9 +18,9 @@ from duecast.model.errors import Invalid
 from duecast.model.orders import CLOSED, MAX_INVENTORY_BYTES, Holding, Inventory, Job, Orders, incarnation, rate_at
 from duecast.model.settings import Settings
 from duecast.mover.state_machine.clock import MAX_CLOCK_S, LeaderClock
+from duecast.mover.state_machine.deadline_checks import DeadlineChecks
+from duecast.mover.state_machine.downloads import DownloadScheduler
 from duecast.mover.state_machine.instructions import Free, Instruction, Land, Reoffer
-from duecast.mover.state_machine.intake import Intake
-from duecast.mover.state_machine.last_calls import LastCalls
 from duecast.mover.state_machine.readers import Readers
 from duecast.mover.state_machine.schedule import Schedule
 from duecast.mover.state_machine.space import Footprint, StoreSpace
@@ -82,9 +82,9 @@ class MoverCore:
         self._boot, self.nominal_bps = boot, neighbours
         self.stocks: dict[str, Stock] = {}
         self.orders: Orders | None = None
-        self.last_calls = LastCalls(settings, self.stocks)
+        self.deadline_checks = DeadlineChecks(settings, self.stocks)
         self._out: list[Instruction] = []
-        self.intake = Intake(neighbours, settings, self.stocks, self._out, now_s)
+        self.downloads = DownloadScheduler(neighbours, settings, self.stocks, self._out, now_s)
         self.readers = Readers()
         self.turns = Turns(self._due_s, self.timing.blocked_s)
         self.space, self.speedometer = StoreSpace(), Speedometer()
@@ -96,7 +96,7 @@ class MoverCore:
         self.tenure = 0
         """Goes up whenever the mover is found not to be the steward."""
         self._pauses = 0
-        self._schedule = Schedule(settings, self.intake.inlets, self.stocks, self._out)
+        self._schedule = Schedule(settings, self.downloads.incoming_links, self.stocks, self._out)
         self._fresh = False  # the orders came from a controller, not from the disk
         self._clock = LeaderClock(settings.heartbeat_s)
         self._duties: dict[str, Dataset] = {}
@@ -116,7 +116,7 @@ class MoverCore:
         self._started_s = now_s
 
     def drain(self, now_s: float) -> list[Instruction]:
-        self.intake.ask(now_s)
+        self.downloads.ask(now_s)
         out = self._out.copy()
         self._out.clear()
         return out
@@ -139,7 +139,7 @@ class MoverCore:
             self._clock.forget()
         self._new_rates |= self.orders is not None and _rates(orders) != _rates(self.orders)
         orders = _without_idle_probes(orders)  # now, since orders that are saved or relayed get a later clock
-        is_waking = self.intake.pulse.paused_since(now_s, now_s)  # these may have waited in its socket meanwhile
+        is_waking = self.downloads.pulse.paused_since(now_s, now_s)  # these may have waited in its socket meanwhile
         if orders.incarnation not in ("", incarnation(self._boot, self._pauses + is_waking)):
             orders = _suspended(orders)
         self.orders, self._fresh = orders, fresh
@@ -151,11 +151,11 @@ class MoverCore:
         self._promised = {duty.dataset.id: frozenset(dict(duty.promises)) for duty in orders.duties if duty.promises}
         self._booked = {duty.dataset.id: duty.promises for duty in orders.duties if duty.promises and duty.booked}
         self._order_jobs(now_s)
-        self.last_calls.watch(orders.duties)
+        self.deadline_checks.watch(orders.duties)
         if self.readers.update(orders):
             self._out.append(Reoffer())
         self._tidy(orders)
-        self.intake.order(orders.pulls, self.leader_s(now_s), now_s)
+        self.downloads.order(orders.pulls, self.leader_s(now_s), now_s)
         self._schedule.update(self.leader_s(now_s))
         return True
 
@@ -174,7 +174,7 @@ class MoverCore:
 
     def serve_bps(self, neighbour: str, now_s: float) -> int:
         """Nothing just after a freeze, since news of a lower rate may be waiting to be read."""
-        if self.intake.pulse.paused_since(now_s - self.timing.tick_s, now_s):
+        if self.downloads.pulse.paused_since(now_s - self.timing.tick_s, now_s):
             return 0
         if not (self.orders and (self.orders.serves or self.orders.incarnation)):
             return self.nominal_bps[neighbour]
@@ -183,40 +183,49 @@ class MoverCore:
     def is_closed(self, neighbour: str, now_s: float) -> bool:
         """An operator has declared that the link carries nothing. One that was only measured dead may be tried."""
         rates = self.orders.serves.get(neighbour) if self.orders else None
-        return bool(rates and not rate_at(rates, self.leader_s(now_s)) and not self.intake.inlets[neighbour].probing)
+        return bool(
+            rates and not rate_at(rates, self.leader_s(now_s)) and not self.downloads.incoming_links[neighbour].probing
+        )
 
     def tick(self, now_s: float) -> None:
         """Call every `timing.tick_s`."""
-        late_s = now_s - self.intake.pulse.beat_s - self.timing.tick_s
-        woken = self.intake.pulse.paused_since(now_s, now_s)
+        late_s = now_s - self.downloads.pulse.beat_s - self.timing.tick_s
+        woken = self.downloads.pulse.paused_since(now_s, now_s)
         self._pauses += woken
-        self.intake.pulse.beat(now_s)
-        self.intake.lagged(late_s)
+        self.downloads.pulse.beat(now_s)
+        self.downloads.lagged(late_s)
         if late_s > self.timing.strain_s:
             self.strained(now_s)
-            for inlet in self.intake.inlets.values():  # a neighbour is not silent just because nobody listened
-                inlet.heard_s, inlet.fed_s = min(now_s, inlet.heard_s + late_s), min(now_s, inlet.fed_s + late_s)
+            for (
+                incoming
+            ) in self.downloads.incoming_links.values():  # a neighbour is not silent just because nobody listened
+                incoming.heard_s, incoming.fed_s = (
+                    min(now_s, incoming.heard_s + late_s),
+                    min(now_s, incoming.fed_s + late_s),
+                )
         if self.orders is None:
             return
         if woken and self.orders.incarnation:  # its shares of the links may be others' by now
             self.orders, self._new_rates = _suspended(self.orders), True
             self.may_delete, self.tenure = False, self.tenure + 1
-            self.intake.order(self.orders.pulls, self.leader_s(now_s), now_s)
+            self.downloads.order(self.orders.pulls, self.leader_s(now_s), now_s)
         (self._schedule.update if woken else self._schedule.tick)(self.leader_s(now_s))
-        self.intake.tick(self.leader_s(now_s), now_s)
+        self.downloads.tick(self.leader_s(now_s), now_s)
         self._order_jobs(now_s)
-        slow = {name for name, inlet in self.intake.inlets.items() if inlet.loss_bps(now_s) is not None}
+        slow = {
+            name for name, incoming in self.downloads.incoming_links.items() if incoming.loss_bps(now_s) is not None
+        }
         self._slow, self._new_loss = slow, self._new_loss or not slow <= self._slow
         for dataset in [dataset for dataset, again_s in self._land_again_s.items() if again_s <= now_s]:
             del self._land_again_s[dataset]
             self._land_if_whole(dataset)
         starting = not self._fresh and now_s - self._started_s <= self.settings.silence_s
-        self._out.extend(self.last_calls.take(self.leader_s(now_s), starting=starting, fresh=self._fresh))
+        self._out.extend(self.deadline_checks.take(self.leader_s(now_s), starting=starting, fresh=self._fresh))
 
     def strained(self, now_s: float) -> None:
         """This mover is short of CPU or disk, so what it sees just now says nothing about its links."""
-        for inlet in self.intake.inlets.values():
-            inlet.distrust(now_s)
+        for incoming in self.downloads.incoming_links.values():
+            incoming.distrust(now_s)
 
     # The store.
 
@@ -231,9 +240,9 @@ class MoverCore:
         if not stored.landed:
             stock.landed_s, stock.checked_for = None, frozenset()
         if lost:
-            self.intake.wake(dataset, lost)
+            self.downloads.wake(dataset, lost)
         if not was_known or gained & ~stock.coming or stored.landed:
-            self.intake.cancel_needless()
+            self.downloads.cancel_needless()
             stock.received_bytes = {chunk: got for chunk, got in stock.received_bytes.items() if stock.lacks(chunk)}
         self._land_if_whole(dataset)
 
@@ -243,10 +252,10 @@ class MoverCore:
             self.holds(Stored(self.stocks[dataset].dataset))
         elif self.stocks.pop(dataset, None):
             self._note_change(dataset)
-            self.intake.cancel_needless()
+            self.downloads.cancel_needless()
             if dataset in self._duties:
                 self.stocks[dataset] = Stock(self._duties[dataset])
-                self.intake.wake(dataset, -1)
+                self.downloads.wake(dataset, -1)
 
     def takes(self, dataset: str, footprint: Footprint) -> None:
         """Call before `holds`, and from time to time while a tree is built."""
@@ -341,17 +350,17 @@ class MoverCore:
         )
         _, free_inodes, block_bytes = self.space.vacancy
         inventory = replace(inventory, free_inodes=free_inodes, block_bytes=block_bytes, speeds=self.speedometer.speeds)
-        mover, received_bytes = "" if self.mover == self.site else self.mover, self.intake.received_bytes
+        mover, received_bytes = "" if self.mover == self.site else self.mover, self.downloads.received_bytes
         inventory = replace(inventory, mover=mover, pauses=self._pauses, received_bytes=received_bytes)
         inventory = replace(inventory, store=self.store, stalled=self.stalled, jobs=self.jobs)
         inventory = replace(inventory, is_behind=not self.may_delete)
-        if fast := [inlet for inlet in self.intake.inlets.values() if inlet.is_fast]:
+        if fast := [incoming for incoming in self.downloads.incoming_links.values() if incoming.is_fast]:
             tested = {each.neighbour: each.tested for each in fast if 0 < each.tested.number == each.pull.speed_test}
             inventory = replace(inventory, speed_tests=tested)
         return replace(inventory, failures=self._troubles.failures(now_s - self.settings.slot_s))
 
     def _measurements(self, now_s: float) -> dict[str, int]:
-        readings = {name: inlet.take_measurement(now_s) for name, inlet in self.intake.inlets.items()}
+        readings = {name: incoming.take_measurement(now_s) for name, incoming in self.downloads.incoming_links.items()}
         return {name: rate_bps for name, rate_bps in readings.items() if rate_bps is not None}
 
     def _holding(self, dataset: str) -> Holding:
@@ -368,7 +377,7 @@ class MoverCore:
             stock.checked_for = stock.checked_for.intersection(self._promised.get(dataset, ()))
             if self._is_unwanted(stock) and dataset not in self._landing:
                 self._free(dataset)
-        self.intake.cancel_needless()
+        self.downloads.cancel_needless()
         for dataset, description in self._duties.items():
             if dataset not in self.stocks:
                 self.stocks[dataset] = Stock(description)

@@ -85,7 +85,7 @@ class Claim:
     overdue: bool = False
     """Any other link may take it over. Until one does it goes on, so a sole holder is never given up."""
     yields_s: float | None = None
-    """For work ahead, when it has taken so long that a due booking may cancel it."""
+    """For backfill, when it has taken so long that a due booking may cancel it."""
 
     @property
     def left_bytes(self) -> int:

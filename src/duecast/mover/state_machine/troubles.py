@@ -8,9 +8,9 @@ it is simply repeated for as long as it is recent.
 """
 
 from duecast.model.causes import SiteFailure
-from duecast.model.orders import MOST_TROUBLES
+from duecast.model.orders import MAX_TROUBLES
 
-MOST_KEPT = 64
+MAX_KEPT = 64
 
 
 class Troubles:
@@ -31,9 +31,9 @@ class Troubles:
         """When it is full, one that is probably told makes way. If none is, the earliest say most."""
         if text in self._texts[self._sent :]:
             return
-        if len(self._texts) == MOST_KEPT and self._sent:
+        if len(self._texts) == MAX_KEPT and self._sent:
             self.confirm(self._first + 1)
-        if len(self._texts) < MOST_KEPT:
+        if len(self._texts) < MAX_KEPT:
             self._texts.append(text)
 
     def note_failure(self, failure: SiteFailure, now_s: float) -> None:
@@ -45,7 +45,7 @@ class Troubles:
     def send(self, *, afresh: bool = False) -> tuple[int, tuple[str, ...]]:
         """The next few, and the number of the first of them."""
         start = 0 if afresh else self._sent
-        texts = tuple(self._texts[start : start + MOST_TROUBLES])
+        texts = tuple(self._texts[start : start + MAX_TROUBLES])
         self._sent = start + len(texts)
         return self._first + start, texts
 

@@ -27,7 +27,7 @@ from duecast.mover.storage.disk import DiskStore, open_store
 from duecast.mover.storage.files import delete_tree, opened
 from duecast.mover.storage.interface import Copy, Damaged, Store
 from duecast.mover.storage.keeper import Keeper, on
-from duecast.mover.storage.survey import write_listing
+from duecast.mover.storage.scan import write_listing
 from duecast.mover.storage.tree import FolderTree
 
 log = logging.getLogger(__name__)

@@ -15,7 +15,7 @@ from duecast.mover.scheduler import Lock, spare_time
 from duecast.mover.state_machine.space import NOTHING
 from duecast.mover.storage.chunks import as_damage, headers_of, read_block, read_header
 from duecast.mover.storage.files import look_up, move_folder, sync_path
-from duecast.mover.storage.held import Held, HeldChunks, Premises
+from duecast.mover.storage.held import Held, HeldChunks, StoreContext
 from duecast.mover.storage.index import MANY_FILES, notes_of
 from duecast.mover.storage.interface import Damaged, Overtaken
 from duecast.mover.storage.landing import Builder
@@ -25,7 +25,7 @@ from duecast.mover.storage.tree import FolderTree, Tree
 
 
 class DiskCopy(HeldChunks):
-    def __init__(self, store: Premises, manifest: Manifest) -> None:
+    def __init__(self, store: StoreContext, manifest: Manifest) -> None:
         super().__init__(store, manifest)
         self._long_job = Lock()
         self._landing = threading.Event()  # a landing waits for the long job

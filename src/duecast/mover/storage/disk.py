@@ -54,13 +54,13 @@ from duecast.mover.storage.files import (
     vacancy_of,
     write_all,
 )
-from duecast.mover.storage.held import REMOVED, HeldChunks, Premises, empty_held, is_removed
+from duecast.mover.storage.held import REMOVED, HeldChunks, StoreContext, empty_held, is_removed
 from duecast.mover.storage.index import Names
 from duecast.mover.storage.interface import Copy, Overtaken
 from duecast.mover.storage.parts import make_staging
 from duecast.mover.storage.progress import Jobs
 from duecast.mover.storage.replicas import Displacer, prune, would_change
-from duecast.mover.storage.survey import Bounds, Hasher, survey
+from duecast.mover.storage.scan import Bounds, Hasher, scan
 from duecast.mover.storage.tree import FolderTree, Tree, names_of
 
 if TYPE_CHECKING:
@@ -155,7 +155,7 @@ class DiskStore:
             buckets.guard(self._fence)
         self._jobs = Jobs(self._folder / "progress")
         self._notices: deque[str] = deque(maxlen=MAX_NOTICES)
-        self._premises = Premises(
+        self._context = StoreContext(
             self._folder,
             self.scratch,
             buckets,
@@ -321,7 +321,7 @@ class DiskStore:
     def publish(self, path: str, name: str | None, chunk_bytes: int, symlinks: Symlinks = "keep") -> Copy:
         with self.scratch() as draft:
             draft.mkdir()
-            tree, manifest, fingerprint = self._survey(path, name, chunk_bytes, listing_of(draft), symlinks)
+            tree, manifest, fingerprint = self._scan(path, name, chunk_bytes, listing_of(draft), symlinks)
             copy = self.create(manifest)
             copy.adopt(tree, fingerprint)
         with self._lock:
@@ -519,19 +519,19 @@ class DiskStore:
     def _save(self, name: str, data: bytes, folder: Path | None = None) -> None:
         replace_file((folder or self._own) / name, blake3(data).digest() + data)
 
-    def _survey(
+    def _scan(
         self, path: str, name: str | None, chunk_bytes: int, listing: Path, symlinks: Symlinks
     ) -> tuple[Tree, Manifest, bytes | None]:
         """Also returns the tree's fingerprint, if it has one."""
         if not is_bucket_url(path):
-            return survey(path, name, chunk_bytes, listing, self.hasher, Bounds(self._roots, self._folder), symlinks)
+            return scan(path, name, chunk_bytes, listing, self.hasher, Bounds(self._roots, self._folder), symlinks)
         if self._buckets is None:
             raise Invalid("path", f"{path!r} is outside this site's roots (it has none in a bucket)")
         for copy in list(self._copies.values()):
             one, other = sorted((f"{path.rstrip('/')}/", f"{copy.location}/"), key=len)
             if copy.has_replica and other.startswith(one):  # a repair or a removal would not spare it
                 raise Invalid("path", f"{path!r} overlaps the replica of {copy.dataset.folder}; submit that instead")
-        return *self._buckets.survey(path, name, chunk_bytes, listing, self.hasher), None
+        return *self._buckets.scan(path, name, chunk_bytes, listing, self.hasher), None
 
     def _discard(self, folder: Path) -> None:
         """Takes a dataset's folder away. The next sweep deletes it."""
@@ -539,4 +539,4 @@ class DiskStore:
         sync_path(folder.parent)
 
     def _copy(self, manifest: Manifest) -> DiskCopy:
-        return DiskCopy(self._premises, manifest)
+        return DiskCopy(self._context, manifest)

@@ -44,7 +44,7 @@ REMOVED = "removed@"
 """A replica that is renamed to this, and its own name, in its dataset's folder has been removed, whatever follows."""
 
 
-class Premises(NamedTuple):
+class StoreContext(NamedTuple):
     """What a store gives each of its copies."""
 
     folder: Path
@@ -78,7 +78,7 @@ def empty_held(manifest: Manifest) -> bytes:
 class HeldChunks:
     """The short work on a copy. The long work is in `copy`."""
 
-    def __init__(self, store: Premises, manifest: Manifest) -> None:
+    def __init__(self, store: StoreContext, manifest: Manifest) -> None:
         self.manifest, self.dataset, self._store = manifest, manifest.dataset(), store
         self.folder = store.folder / "datasets" / self.dataset.id
         self._scratch, replicas = store.scratch, store.folder / "replicas"

@@ -266,7 +266,7 @@ class Keeper:
             if is_abandoned():
                 return
             self._building.add(copy)
-            sure, took_s = timed_s(partial(copy.land, self.core.settings.last_call_s / 4))
+            sure, took_s = timed_s(partial(copy.land, self.core.settings.deadline_check_s / 4))
             if sure and not was_landed:
                 self.record.complete(copy)
                 log.info("landed %s", copy.location)
@@ -275,7 +275,7 @@ class Keeper:
         self._building.discard(copy)
         took_s += self._prepared_s.pop(copy, 0.0)
         if sure and copy.has_replica and not was_kept and not copy.in_bucket:
-            fixed = 1 if self.core.intake.small_writes else LANDING_SHARE
+            fixed = 1 if self.core.downloads.small_writes else LANDING_SHARE
             self.core.speedometer.observe(Work(fixed, description.files, description.packed_bytes), took_s)
         self.core.landing_ended(dataset, time.monotonic(), sure=sure)
 

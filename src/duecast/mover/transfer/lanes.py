@@ -28,7 +28,7 @@ from blake3 import blake3
 
 from duecast.model.errors import Invalid
 from duecast.mover.protocol import FRAME_HEADER, MAX_FRAME_BYTES, TEST_LOAD, Ask, Frame
-from duecast.mover.state_machine.outlet import Drop, Grant
+from duecast.mover.state_machine.outgoing_link import Drop, Grant
 from duecast.mover.state_machine.packets import Packets
 from duecast.mover.storage.interface import Damaged, Overtaken, Sink, Source
 from duecast.mover.transfer.wire import Wire

@@ -25,13 +25,13 @@ from duecast.mover.protocol import (
     Refusal,
     ToSender,
 )
-from duecast.mover.state_machine.outlet import Drop
+from duecast.mover.state_machine.outgoing_link import Drop
 from duecast.mover.storage.interface import Copy
 from duecast.mover.storage.keeper import Keeper
 from duecast.mover.transfer.dialer import Dialer, cut
-from duecast.mover.transfer.inbox import Inbox
 from duecast.mover.transfer.lanes import Arrived, Expect, Finished, Listening, ReceivingLane, Restart
 from duecast.mover.transfer.wire import Wire
+from duecast.mover.transfer.write_buffer import WriteBuffer
 from duecast.mover.workers import Worker
 from duecast.net.tasks import first_to_end
 
@@ -69,15 +69,21 @@ class Receiver:
         self,
         neighbour: str,
         keeper: Keeper,
-        inbox: Inbox,
+        write_buffer: WriteBuffer,
         dialer: Dialer,
         act: Callable[[], None],
         charge: Callable[[str, int], None],
     ) -> None:
         """Asks and acknowledgements use the link's other direction. `charge` hears of their size on the wire."""
-        self._neighbour, self._keeper, self._inbox, self._dialer, self._act = neighbour, keeper, inbox, dialer, act
-        self._charge, self._intake = partial(charge, neighbour), keeper.core.intake
-        self._inlet = self._intake.inlets[neighbour]
+        self._neighbour, self._keeper, self._write_buffer, self._dialer, self._act = (
+            neighbour,
+            keeper,
+            write_buffer,
+            dialer,
+            act,
+        )
+        self._charge, self._downloads = partial(charge, neighbour), keeper.core.downloads
+        self._incoming = self._downloads.incoming_links[neighbour]
         self._connection = _Connection()
 
     def send(self, message: ToSender) -> None:
@@ -85,7 +91,7 @@ class Receiver:
         if isinstance(message, Ask):
             copy = None if message.chunk == MANIFEST else self._keeper.copies.get(message.dataset)
             connection.asked[message.serial] = message.lane, copy
-            connection.tell(message.lane, self._inbox.expect(self._inlet.claims[message.serial], copy))
+            connection.tell(message.lane, self._write_buffer.expect(self._incoming.claims[message.serial], copy))
         elif isinstance(message, Cancel):
             connection.drop(message.serial)
         try:
@@ -117,13 +123,13 @@ class Receiver:
         step_s = self._keeper.core.settings.heartbeat_s
         for _ in range(round(IDLE_RETRY_S / step_s)):
             await asyncio.sleep(step_s)
-            if self._inlet.needed or self._inlet.owes_test:
+            if self._incoming.needed or self._incoming.owes_test:
                 return
 
     async def _use(self, connection: _Connection, messages: ClientWebSocketResponse) -> None:
         self._act()  # nothing that was meant for the last connection may go over this one
         self._connection = connection
-        self._intake.connected(self._neighbour, time.monotonic())
+        self._downloads.connected(self._neighbour, time.monotonic())
         self._act()
         try:
             jobs = self._listen(messages), self._speak(messages), self._open_lanes(messages), connection.ended.wait()
@@ -134,7 +140,7 @@ class Receiver:
             log.warning("the link from %s broke: %s", self._neighbour, error)
         finally:
             connection.ended.set()
-            self._intake.disconnected(self._neighbour)
+            self._downloads.disconnected(self._neighbour)
             for lane in connection.lanes.values():
                 lane.close()
             await cut(messages)
@@ -145,19 +151,19 @@ class Receiver:
             await messages.send_bytes(protocol.encode(await self._connection.unsent.get()))
 
     async def _listen(self, messages: ClientWebSocketResponse) -> None:
-        wire, intake, name = Wire(messages.get_extra_info("socket")), self._intake, self._neighbour
+        wire, downloads, name = Wire(messages.get_extra_info("socket")), self._downloads, self._neighbour
         async for frame in messages:
             if frame.type == WSMsgType.ERROR or self._connection.ended.is_set():
                 return
             self._charge(wire.take_sent_bytes())
             match message := protocol.decode(protocol.TO_RECEIVER, frame.data):
                 case Have():
-                    intake.offered(name, message, time.monotonic())
+                    downloads.offered(name, message, time.monotonic())
                 case Refusal(serial):
                     self._connection.drop(serial)
-                    intake.refused(name, serial, time.monotonic())
+                    downloads.refused(name, serial, time.monotonic())
                 case Pong():
-                    intake.ponged(name, message, time.monotonic())
+                    downloads.ponged(name, message, time.monotonic())
             self._act()
 
     async def _open_lanes(self, messages: ClientWebSocketResponse) -> None:
@@ -172,8 +178,8 @@ class Receiver:
     ) -> None:
         preface = STREAM_PREFACE.pack(STREAM_MARK, connection.ticket, lane, streams)
         sockets = await self._dialer.streams(messages, preface, streams)
-        apart = self._inlet.is_fast
-        work = ReceivingLane(self._dialer.terms(self._neighbour), None if apart else self._inbox.arrivals)
+        apart = self._incoming.is_fast
+        work = ReceivingLane(self._dialer.terms(self._neighbour), None if apart else self._write_buffer.arrivals)
         hear = partial(self._hear, connection, lane)
         connection.lanes[lane] = await self._keeper.threads.workers.start(work, sockets, hear, apart=apart)
         for message in connection.early.pop(lane, ()):
@@ -185,10 +191,10 @@ class Receiver:
         now_s = time.monotonic()
         match event:
             case Finished():
-                self._inbox.finish(event)
+                self._write_buffer.finish(event)
             case None:
                 connection.ended.set()
-                self._inbox.abandon((connection, lane))
+                self._write_buffer.abandon((connection, lane))
             case _ if connection.ended.is_set():
                 pass
             case Arrived():
@@ -197,10 +203,10 @@ class Receiver:
                 except Invalid as error:
                     self._hear(connection, lane, ConnectionError(error))
             case Restart(serial):
-                self._intake.restart(self._neighbour, serial)
+                self._downloads.restart(self._neighbour, serial)
             case Listening(frames, quiet_s, busy_share, sent_bytes):
                 self._charge(sent_bytes)
-                self._inlet.listening(lane, frames, quiet_s, busy_share, now_s)
+                self._incoming.listening(lane, frames, quiet_s, busy_share, now_s)
                 self._keeper.threads.jobs.note_transfer(busy_share * self._keeper.core.timing.tick_s)
             case _:
                 log.info("a lane from %s broke: %s", self._neighbour, event)
@@ -210,16 +216,16 @@ class Receiver:
     def _take(self, connection: _Connection, lane: int, piece: Arrived, now_s: float) -> None:
         size_bytes, (_, serial, _, _, last, held_up, sent_s), arrived_s = piece
         if serial == TEST_LOAD:
-            return self._inlet.count_for_test(size_bytes, arrived_s)
+            return self._incoming.count_for_test(size_bytes, arrived_s)
         if serial == FILLER:
-            return self._intake.filler(self._neighbour, size_bytes, last, now_s, now_s - arrived_s)
+            return self._downloads.filler(self._neighbour, size_bytes, last, now_s, now_s - arrived_s)
         asked_lane, copy = connection.asked.get(serial, (lane, None))
         if asked_lane != lane:
             raise Invalid("piece", "came over another lane than was asked for")
-        claim = self._intake.piece(
+        claim = self._downloads.piece(
             self._neighbour, serial, size_bytes, last=last, sent_s=sent_s, now_s=now_s, age_s=now_s - arrived_s,
             held_up=held_up,
         )  # fmt: skip
         if last:
             connection.asked.pop(serial, None)
-        return self._inbox.put(claim, copy, (connection, lane), arrived_s) if claim and last else None
+        return self._write_buffer.put(claim, copy, (connection, lane), arrived_s) if claim and last else None

@@ -1,4 +1,4 @@
-"""The sending end of one link: carries out what its `Outlet` decides, and passes on what its lanes report."""
+"""The sending end of one link: carries out what its `OutgoingLink` decides, and passes on what its lanes report."""
 
 import asyncio
 import logging
@@ -15,7 +15,7 @@ from aiohttp import WSMsgType, web
 from duecast.model.orders import FAST_BPS
 from duecast.mover import protocol
 from duecast.mover.protocol import MANIFEST, MAX_STREAMS, ToReceiver, lanes_for
-from duecast.mover.state_machine.outlet import Drop, Grant, Outlet
+from duecast.mover.state_machine.outgoing_link import Drop, Grant, OutgoingLink
 from duecast.mover.state_machine.pacer import Pacer
 from duecast.mover.storage.interface import Copy, Damaged, Source
 from duecast.mover.storage.keeper import Keeper
@@ -50,8 +50,8 @@ class Sender:
     def __init__(self, peer: str, messages: web.WebSocketResponse, keeper: Keeper, pacer: Pacer, terms: Terms) -> None:
         self._messages, self._keeper, self._terms = messages, keeper, terms
         self._nominal_bps = keeper.core.nominal_bps[peer]
-        self._outlet, self._wire = (
-            Outlet(peer, keeper.core, pacer, self._size_of),
+        self._outgoing, self._wire = (
+            OutgoingLink(peer, keeper.core, pacer, self._size_of),
             Wire(messages.get_extra_info("socket")),
         )
         self._streams: defaultdict[int, list[socket.socket]] = defaultdict(list)  # of lanes that still lack some
@@ -88,21 +88,21 @@ class Sender:
         return None
 
     def notice(self, dataset: str) -> None:
-        if self._outlet.notice(dataset):
+        if self._outgoing.notice(dataset):
             self._act_at(0.0)
 
     def reoffer(self) -> None:
-        self._outlet.reoffer()
+        self._outgoing.reoffer()
         self._act_at(0.0)
 
     def charge(self, wire_bytes: int) -> None:
-        self._outlet.charge(wire_bytes, time.monotonic())
+        self._outgoing.charge(wire_bytes, time.monotonic())
 
     async def _listen(self) -> None:
         async for frame in self._messages:
             if frame.type == WSMsgType.ERROR or self._unsent.qsize() > MAX_UNSENT:
                 return
-            self._outlet.hear(protocol.decode(protocol.TO_SENDER, frame.data), time.monotonic())
+            self._outgoing.hear(protocol.decode(protocol.TO_SENDER, frame.data), time.monotonic())
             self.charge(self._wire.take_sent_bytes())
             self._act()
 
@@ -121,12 +121,12 @@ class Sender:
     def _hear(self, lane: int, event: Progress | Unserved | ConnectionError | None) -> None:
         match event:
             case Progress(frames, finished, packets, resent_bytes, reading_s):
-                self._outlet.progressed(lane, frames, packets, finished=finished)
+                self._outgoing.progressed(lane, frames, packets, finished=finished)
                 self.charge(resent_bytes)
-                self._keeper.core.intake.lagged(reading_s)
+                self._keeper.core.downloads.lagged(reading_s)
                 self._keeper.threads.jobs.note_transfer(reading_s)
             case Unserved(ask, error) if not self._ended.is_set():
-                self._outlet.refuse(ask.serial)
+                self._outgoing.refuse(ask.serial)
                 if copy := self._keeper.copies.get(ask.dataset):
                     self._note_failure(copy, ask.chunk, error)
             case _:
@@ -150,14 +150,14 @@ class Sender:
     def _act(self) -> None:
         if self._ended.is_set():
             return
-        for step in self._outlet.drain(time.monotonic()):
+        for step in self._outgoing.drain(time.monotonic()):
             if isinstance(step, Grant) and (ask := step.start) and (copy := self._keeper.copies.get(ask.dataset)):
                 self._lanes[step.lane].send(Read(ask, _source(copy, ask.chunk)))
             if isinstance(step, Grant | Drop):
                 self._lanes[step.lane].send(step)
             else:
                 self._unsent.put_nowait(step)
-        self._act_at(self._outlet.wake_s)
+        self._act_at(self._outgoing.wake_s)
 
     def _act_at(self, wake_s: float) -> None:
         if self._timer:

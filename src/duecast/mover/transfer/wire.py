@@ -28,12 +28,12 @@ class Wire:
         self.packets = Packets(headers_bytes=IPV6_HEADERS_BYTES if ipv6 else IPV4_HEADERS_BYTES)
 
     def take_resent_bytes(self) -> int:
-        """What the kernel has sent again since the last call, which it does even where nothing is lost."""
+        """What the kernel has sent again since the deadline check, which it does even where nothing is lost."""
         news = self._take_counts()
         return news.bytes_retrans + news.total_retrans * self.packets.headers_bytes
 
     def take_sent_bytes(self) -> int:
-        """All that it has sent since the last call, bare acknowledgements included."""
+        """All that it has sent since the deadline check, bare acknowledgements included."""
         news = self._take_counts()
         return news.bytes_sent + news.segs_out * self.packets.headers_bytes
 

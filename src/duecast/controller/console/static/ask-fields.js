@@ -5,7 +5,7 @@ import { chip, fill, h } from "./dom.js";
 import { readDue, readSizeBytes, size } from "./units.js";
 
 const DUES = ["asap", "15m", "1h", "6h", "24h"];
-const MOST_GROUPS = 16;
+const MAX_GROUPS = 16;
 
 export class Fields {
   dataset = h("select", { name: "dataset" });
@@ -50,7 +50,7 @@ export class Fields {
     const chosen = this.#chosen;
     this.source.disabled = this.size.disabled = Boolean(chosen);
     if (chosen) [this.source.value, this.size.value] = [chosen.source, size(chosen.dataset.size_bytes)];
-    const groups = [...new Set(this.#sites.flatMap((site) => site.groups))].sort().slice(0, MOST_GROUPS);
+    const groups = [...new Set(this.#sites.flatMap((site) => site.groups))].sort().slice(0, MAX_GROUPS);
     fill(this.#groupChips, groups.map((group) => chip(group, this.#named.includes(group), () => this.toggle(group))));
     fill(this.#dueChips, DUES.map((due) => chip(due, due === this.due.value, () => this.set({ due }))));
     this.#onChange();

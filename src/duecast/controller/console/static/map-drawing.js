@@ -5,7 +5,7 @@ import { isLand } from "./land.js";
 import { COLOURS } from "./paint.js";
 
 const LAND_DOT_PX = 6;
-const MOST_LABELS = 90;
+const MAX_LABELS = 90;
 const TONES = {
   on_track: COLOURS.accent,
   at_risk: COLOURS.warn,
@@ -107,7 +107,7 @@ function drawLabels(context, layout, focus) {
   const { clientWidth, clientHeight } = context.canvas;
   const matters = ({ site }) => !site.up || site.name === focus.source || Boolean(focus.destinations?.has(site.name));
   const visible = [...layout.points.values()].filter(({ x, y }) => x > 0 && x < clientWidth && y > 0 && y < clientHeight);
-  const named = visible.length > MOST_LABELS ? visible.filter(matters).slice(0, MOST_LABELS) : visible;
+  const named = visible.length > MAX_LABELS ? visible.filter(matters).slice(0, MAX_LABELS) : visible;
   const taken = named.map(({ x, y }) => ({ x: x - 6, y, width: 12 }));
   const clear = (box) => !taken.some((t) => Math.abs(t.y - box.y) < 11 && t.x < box.x + box.width && box.x < t.x + t.width);
   Object.assign(context, { strokeStyle: COLOURS.card, lineWidth: 3, lineJoin: "round" });

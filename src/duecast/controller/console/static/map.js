@@ -6,7 +6,7 @@ import { drawBackbone, drawOverlay } from "./map-drawing.js";
 import { blank, BOOKED, LOAD, oncePerFrame } from "./paint.js";
 import { duration, percent, rate, size } from "./units.js";
 
-const MOST_ZOOM = 40;
+const MAX_ZOOM = 40;
 const FLOW_FRAME_MS = 80;
 const DRAG_PX = 4;
 const FAINTEST = 0.15; // an empty link must still show
@@ -109,7 +109,7 @@ export class BackboneMap {
   /** Keeps the point (x, y) from the middle where it is. */
   #zoom(wanted, x, y) {
     const old = this.#view;
-    const zoom = Math.max(1, Math.min(MOST_ZOOM, old.zoom * wanted));
+    const zoom = Math.max(1, Math.min(MAX_ZOOM, old.zoom * wanted));
     const factor = zoom / old.zoom;
     this.#look({ zoom, x: x + (old.x - x) * factor, y: y + (old.y - y) * factor });
   }

@@ -23,11 +23,11 @@ from duecast.model.errors import Invalid
 from duecast.mover.scheduler import Lock
 from duecast.mover.storage.buckets.client import Bucket, read_credentials
 from duecast.mover.storage.buckets.expiring import ExpiringRequests
-from duecast.mover.storage.buckets.survey import survey
+from duecast.mover.storage.buckets.scan import scan
 from duecast.mover.storage.buckets.tree import REQUESTS_AT_ONCE, BucketReplica, BucketTree, Place, withdraw
 from duecast.mover.storage.fence import Fence
 from duecast.mover.storage.files import look_up, replace_file, sync_path
-from duecast.mover.storage.survey import Hasher
+from duecast.mover.storage.scan import Hasher
 
 _NOTE = "uploaded-"
 _KEPT = "manifest", "listing"
@@ -79,7 +79,7 @@ class Buckets:
         """None if the site's replicas are directories."""
         return self._entry.replicas and f"{self._entry.replicas.rstrip('/')}/{folder}"
 
-    def survey(
+    def scan(
         self, url: str, name: str | None, chunk_bytes: int, listing: Path, hasher: Hasher
     ) -> tuple[BucketTree, Manifest]:
         def inside(root: str) -> bool:
@@ -88,7 +88,7 @@ class Buckets:
         split_bucket_url(url, "path")
         if not any(map(inside, self._roots)):
             raise Invalid("path", f"{url!r} is outside this site's roots ({', '.join(self._roots) or 'in no bucket'})")
-        return survey(self._place(url), name, chunk_bytes, listing, hasher)
+        return scan(self._place(url), name, chunk_bytes, listing, hasher)
 
     def claim(self, url: str, folder: Path) -> None:
         """Call before writing there. An earlier removal of the same replica is finished first."""

@@ -47,7 +47,7 @@ class Lane:
     """Those frames do not come, though messages do."""
 
 
-class Inlet:
+class IncomingLink:
     def __init__(self, neighbour: str, nominal_bps: int, settings: Settings, timing: Timing, now_s: float) -> None:
         self._nominal_bps, self.is_fast = nominal_bps, nominal_bps >= FAST_BPS
         """A fast link's lanes are processes, and half a chunk is not worth handing from one to another."""

@@ -118,7 +118,7 @@ class Bounds(NamedTuple):
         return real
 
 
-def survey(
+def scan(
     path: str, name: str | None, chunk_bytes: int, listing: Path, hasher: Hasher, bounds: Bounds, symlinks: Symlinks
 ) -> tuple[FolderTree, Manifest, bytes]:
     """Writes the listing, and returns the tree with its manifest and fingerprint. A file gets a folder around it."""

@@ -5,15 +5,15 @@ from collections.abc import Iterable, Mapping
 
 from duecast.model.orders import Duty
 from duecast.model.settings import Settings
-from duecast.mover.state_machine.instructions import LastCall
+from duecast.mover.state_machine.instructions import DeadlineCheck
 from duecast.mover.state_machine.stock import Stock
 
 
-class LastCalls:
+class DeadlineChecks:
     def __init__(self, settings: Settings, stocks: Mapping[str, Stock]) -> None:
-        self._lead_s, self._stocks = settings.last_call_s, stocks
+        self._lead_s, self._stocks = settings.deadline_check_s, stocks
         self._promises: list[tuple[float, str, str]] = []  # a heap of (promised_s, request, dataset)
-        self.raised: dict[str, LastCall] = {}
+        self.raised: dict[str, DeadlineCheck] = {}
         """By request, for as long as the orders name it."""
 
     def watch(self, duties: Iterable[Duty]) -> None:
@@ -23,7 +23,7 @@ class LastCalls:
         requests = {request for _, request, _ in self._promises}
         self.raised = {request: call for request, call in self.raised.items() if request in requests}
 
-    def take(self, leader_s: float, *, starting: bool, fresh: bool) -> list[LastCall]:
+    def take(self, leader_s: float, *, starting: bool, fresh: bool) -> list[DeadlineCheck]:
         """Saved orders may be long out of date, so at a start a promise that is past waits a moment for newer ones.
 
         One whose replica is there waits until they come, since it was probably kept before the restart.
@@ -37,7 +37,7 @@ class LastCalls:
             elif request not in stock.checked_for and request not in self.raised:
                 lacking = stock.dataset.chunks - stock.held.bit_count()
                 cause = f"{lacking} of {stock.dataset.chunks} chunks have not arrived" if lacking else "still landing"
-                self.raised[request] = LastCall(request, dataset, promised_s, cause)
+                self.raised[request] = DeadlineCheck(request, dataset, promised_s, cause)
                 calls.append(self.raised[request])
         for promise in past:
             heapq.heappush(self._promises, promise)

@@ -94,7 +94,7 @@ class _Probe:
     sent: int = 0
 
 
-class Outlet:
+class OutgoingLink:
     """Lives as long as one connection. The pacer outlives it, so that connecting again earns nothing."""
 
     def __init__(self, neighbour: str, core: MoverCore, pacer: Pacer, size_of: Callable[[str, int], int]) -> None:
@@ -139,7 +139,7 @@ class Outlet:
                 self._filling_s = since_s if now_s < until_s else now_s, now_s + duration_s
             case Ping(sent_s):
                 frames = {number: lane.frames for number, lane in self._lanes.items()}
-                self._out.append(Pong(sent_s, now_s, self._core.intake.lag_s, frames))
+                self._out.append(Pong(sent_s, now_s, self._core.downloads.lag_s, frames))
         if len(self._lane_of) > protocol.MAX_ASKS or len(self._watched) > protocol.MAX_WATCHED:
             raise Invalid("message", "asks for too much at once")
 
@@ -258,7 +258,7 @@ class Outlet:
         size_bytes = min(wanted_bytes, size_bytes + packets.spare_bytes(size_bytes))
         # A piece costs more than its size if its headers need more of the link than `payload_share` leaves them.
         cost_bytes = max(size_bytes, packets.wire_bytes(size_bytes) * share)
-        back_s = catch_up_s(core.intake.lag_s, self._settings.chunk_bytes, core.nominal_bps[self._neighbour])
+        back_s = catch_up_s(core.downloads.lag_s, self._settings.chunk_bytes, core.nominal_bps[self._neighbour])
         earliest_s = max(asked_s, self._slot_start_s(now_s))
         return size_bytes, self._pacer.pay(cost_bytes, bytes_per_s, earliest_s, now_s, back_s)
 

@@ -8,8 +8,8 @@ from duecast.model.dataset import Dataset
 from duecast.model.errors import Invalid
 from duecast.model.orders import Duty, Fetch, Pull
 from duecast.mover.protocol import MANIFEST, Ask, Cancel, Have, Pace, Probe
+from duecast.mover.state_machine.downloads import MAX_SMALL_AHEAD
 from duecast.mover.state_machine.instructions import HangUp
-from duecast.mover.state_machine.intake import MAX_SMALL_AHEAD
 from duecast.mover.state_machine.stock import Stored
 from tests.mover.state_machine.story import CHUNK_BYTES, DATA, RATE_BPS, Story, fetch, pull
 
@@ -45,7 +45,7 @@ def test_a_booking_moves_to_the_front_when_its_round_begins_and_waits_behind_two
 
 
 @pytest.mark.parametrize("booked", [True, False])
-def test_work_ahead_that_trickles_in_gives_way_to_a_due_booking_and_to_nothing_else(booked: bool) -> None:
+def test_backfill_that_trickles_in_gives_way_to_a_due_booking_and_to_nothing_else(booked: bool) -> None:
     story = Story()
     story.order(pull("x", fetch(0, 90)))
     story.offer("x")
@@ -77,7 +77,7 @@ def test_the_manifest_comes_first_and_from_one_neighbour() -> None:
     assert claim
     assert ask.chunk == MANIFEST
     story.core.holds(Stored(DATA))
-    story.core.intake.settled(claim)
+    story.core.downloads.settled(claim)
     assert chunks_of(story.asks("x") + story.asks("y")) == [0, 1, 2, 3]
 
 
@@ -113,7 +113,7 @@ def test_a_refused_chunk_goes_to_another_link_and_starts_afresh() -> None:
     story.offer("y")
     (ask,) = story.asks("x")
     story.piece("x", ask, 40_000)
-    story.core.intake.refused("x", ask.serial, story.now_s)
+    story.core.downloads.refused("x", ask.serial, story.now_s)
     assert [(ask.chunk, ask.offset) for ask in story.asks("y")] == [(0, 0)]
 
 
@@ -154,7 +154,7 @@ def test_a_sender_that_ignores_the_rate_is_not_asked_for_more_than_it_allows() -
 
 def test_nothing_is_asked_for_that_the_store_has_no_room_for() -> None:
     story = Story()
-    story.core.intake.room_bytes = CHUNK_BYTES + 1
+    story.core.downloads.room_bytes = CHUNK_BYTES + 1
     story.order(pull("x", fetch()))
     story.offer("x")
     assert chunks_of(story.asks("x")) == [0]
@@ -174,7 +174,7 @@ def test_a_lowered_link_is_probed_once_a_slot(arrives_bps: int, reported_bps: in
     story.wait(19)
     assert story.sent("x", Probe) == [Probe(RATE_BPS)] * 2
     for number in range(24):
-        story.core.intake.filler("x", 10_000, number == 23, story.now_s + number * 80_000 / arrives_bps)
+        story.core.downloads.filler("x", 10_000, number == 23, story.now_s + number * 80_000 / arrives_bps)
     assert story.inventory().measured_bps == {"x": reported_bps}
     assert not story.inventory().measured_bps
 
@@ -193,19 +193,19 @@ def test_a_piece_that_does_not_fit_is_an_error(size_bytes: int, last: bool) -> N
 @given(st.lists(st.tuples(st.sampled_from("xy"), st.sampled_from(["whole", "part", "refuse", "cut", "wait", "order"]))))
 def test_whatever_links_do_every_chunk_arrives_exactly_once(steps: list[tuple[str, str]]) -> None:
     story, intake_orders = Story(), (pull("x", fetch(0, 12)), pull("y", fetch(0, 12)))
-    intake, arrived = story.core.intake, []
+    downloads, arrived = story.core.downloads, []
     story.order(*intake_orders)
     for neighbour, step in steps + [(n, step) for _ in range(30) for n in "xy" for step in ("whole", "wait")]:
         story.offer(neighbour)
         story.wait(0.75 if step == "wait" else 0.125)
-        claim = next(iter(intake.inlets[neighbour].claims.values()), None)
+        claim = next(iter(downloads.incoming_links[neighbour].claims.values()), None)
         if step == "cut":
-            intake.disconnected(neighbour)
-            intake.connected(neighbour, story.now_s)
+            downloads.disconnected(neighbour)
+            downloads.connected(neighbour, story.now_s)
         elif step == "order":
             story.order(*intake_orders)
         elif claim and step == "refuse":
-            intake.refused(neighbour, claim.serial, story.now_s)
+            downloads.refused(neighbour, claim.serial, story.now_s)
         elif claim and step == "part":
             story.piece(neighbour, Ask(claim.serial, DATA.id, claim.chunk, claim.offset), 1)
         elif claim and step == "whole":
@@ -216,7 +216,7 @@ def test_whatever_links_do_every_chunk_arrives_exactly_once(steps: list[tuple[st
 
 def test_a_disk_that_is_behind_gets_only_bookings_that_are_due() -> None:
     story = Story()
-    story.core.intake.disk_behind = True
+    story.core.downloads.disk_behind = True
     story.order(pull("x", fetch(0, 50), fetch(60, 61, 0), fetch(70, 71, 3)))
     story.offer("x")
     assert chunks_of(story.asks("x")) == [60]
@@ -226,7 +226,7 @@ def test_due_bookings_alone_are_asked_for_further_ahead_while_the_mover_lags() -
     for calm_s, booked_round, asked in (0, 0, 5), (20, 0, 2), (0, None, 2):
         story = Story()
         story.order(pull("x", fetch(0, 100, booked_round)))
-        story.core.intake.lagged(1.0)
+        story.core.downloads.lagged(1.0)
         story.wait(calm_s)
         story.offer("x")
         assert len(story.asks("x")) == asked
@@ -239,9 +239,9 @@ def test_small_datasets_are_fetched_ahead_no_faster_than_the_store_takes_them() 
     due = Fetch(small[0].id, 0, 1, 0, True)
     orders = story.orders(pull("x", *ahead, due), pull("y", fetch()))
     story.core.adopt(replace(orders, duties=(*orders.duties, *map(Duty, small))), 0.0)
-    story.core.intake.small_writes = MAX_SMALL_AHEAD - 2
+    story.core.downloads.small_writes = MAX_SMALL_AHEAD - 2
     story.offer("y")
     for dataset in small:
-        story.core.intake.offered("x", Have(dataset.id, (), ((0, 1),)), 0.0)
+        story.core.downloads.offered("x", Have(dataset.id, (), ((0, 1),)), 0.0)
     assert [ask.dataset for ask in story.asks("x")] == [small[0].id, small[1].id]
     assert story.asks("y")

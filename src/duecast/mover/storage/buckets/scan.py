@@ -12,12 +12,12 @@ from duecast.mover.storage.buckets.client import Object
 from duecast.mover.storage.buckets.tree import BucketTree, Place
 from duecast.mover.storage.index import Names
 from duecast.mover.storage.interface import Damaged
-from duecast.mover.storage.survey import Hasher, name_after, write_listing
+from duecast.mover.storage.scan import Hasher, name_after, write_listing
 
 FOLDER_MODE, FILE_MODE = 0o755, 0o644
 
 
-def survey(
+def scan(
     place: Place, name: str | None, chunk_bytes: int, listing: Path, hasher: Hasher
 ) -> tuple[BucketTree, Manifest]:
     """A single object is published as a folder that holds just that file."""

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from duecast.model.errors import Invalid
 from duecast.mover.protocol import FILLER, MAX_ASKS, Ask, Cancel, Fill, Pace, Ping, Pong, Probe, Refusal, ToSender
-from duecast.mover.state_machine.outlet import MAX_GRANTS, Drop, Grant, Outlet, Step
+from duecast.mover.state_machine.outgoing_link import MAX_GRANTS, Drop, Grant, OutgoingLink, Step
 from duecast.mover.state_machine.pacer import Pacer
 from duecast.mover.state_machine.packets import Packets
 from duecast.mover.state_machine.stock import Stored
@@ -20,27 +20,27 @@ class Link:
     def __init__(self, lanes: int) -> None:
         self.story = Story(Stored(DATA, DATA.whole))
         self.story.order()
-        self.outlet = Outlet("x", self.story.core, Pacer(), lambda *_: CHUNK_BYTES)
+        self.outgoing = OutgoingLink("x", self.story.core, Pacer(), lambda *_: CHUNK_BYTES)
         self.stuck: set[int] = set()
         self.steps: list[tuple[float, Step]] = []
         for lane in range(lanes):
-            self.outlet.progressed(lane, 0, Packets(), finished=False)
+            self.outgoing.progressed(lane, 0, Packets(), finished=False)
         self.hear(Pace(RATE_BPS))
 
     def hear(self, *messages: ToSender) -> None:
         for message in messages:
-            self.outlet.hear(message, self.story.now_s)
+            self.outgoing.hear(message, self.story.now_s)
 
     def run(self, duration_s: float) -> list[Step]:
         story, end_s, first = self.story, self.story.now_s + duration_s, len(self.steps)
         while story.now_s < end_s:
-            story.core.intake.pulse.beat(story.now_s)
-            while steps := self.outlet.drain(story.now_s):
+            story.core.downloads.pulse.beat(story.now_s)
+            while steps := self.outgoing.drain(story.now_s):
                 self.steps += [(story.now_s, step) for step in steps]
                 for step in steps:
                     if isinstance(step, Grant) and step.lane not in self.stuck:
-                        self.outlet.progressed(step.lane, 0, Packets(), finished=True)
-            story.now_s = min(end_s, self.outlet.wake_s + 1e-9, story.now_s + 0.1)
+                        self.outgoing.progressed(step.lane, 0, Packets(), finished=True)
+            story.now_s = min(end_s, self.outgoing.wake_s + 1e-9, story.now_s + 0.1)
         return [step for _, step in self.steps[first:]]
 
 

@@ -35,7 +35,7 @@ class _Write:
     manifest: bytes = b""
 
 
-class Inbox:
+class WriteBuffer:
     def __init__(self, keeper: Keeper) -> None:
         self._keeper, self._core = keeper, keeper.core
         self.arrivals: Arrivals = {}
@@ -67,7 +67,7 @@ class Inbox:
         times = {"t": (date_s := time.time()) - (now_s - arrived_s), "start": date_s - (now_s - claim.asked_s)}
         self._writes[claim.serial] = _Write(claim, copy, lane, now_s, times)
         self._unsettled_bytes += claim.size_bytes
-        self._core.intake.small_writes += is_small(claim.stock, claim.chunk)
+        self._core.downloads.small_writes += is_small(claim.stock, claim.chunk)
         self._tell_room()
 
     def finish(self, finished: Finished) -> None:
@@ -141,7 +141,7 @@ class Inbox:
         await self._keeper.count_space()
         self._tell_room()
         self._forget_arrivals()
-        if self._core.intake.short_of_room and time.monotonic() > self._paused_until_s + self._core.timing.stall_s:
+        if self._core.downloads.short_of_room and time.monotonic() > self._paused_until_s + self._core.timing.stall_s:
             self._core.failed(DiskFull(self._core.site), time.monotonic())
             self._keeper.trouble(f"the store is full: {format_size(self.free_bytes)} is left, and chunks are waiting")
 
@@ -158,7 +158,7 @@ class Inbox:
     def _settle(self, write: _Write) -> None:
         claim, keeper = write.claim, self._keeper
         self._unsettled_bytes -= claim.size_bytes
-        self._core.intake.small_writes -= is_small(claim.stock, claim.chunk)
+        self._core.downloads.small_writes -= is_small(claim.stock, claim.chunk)
         del self._writes[claim.serial]
         if not self._is_wanted(write):
             if claim.chunk == MANIFEST and write.copy:
@@ -166,20 +166,20 @@ class Inbox:
             return
         if isinstance(write.error, Damaged):
             keeper.trouble(f"part of {claim.stock.dataset.folder} arrived damaged from {claim.neighbour}")
-            self._core.intake.shun(claim, time.monotonic())
+            self._core.downloads.shun(claim, time.monotonic())
         elif write.error and not isinstance(write.error, Overtaken):
             keeper.storage_failed(f"cannot write to the store: {write.error.strerror}", write.error)
             self._paused_until_s = time.monotonic() + self._core.timing.stall_s
         elif write.copy and not write.error:
             (keeper.take_in if claim.chunk == MANIFEST else keeper.refresh)(write.copy)
-        self._core.intake.settled(claim)
+        self._core.downloads.settled(claim)
         self._tell_room()
         keeper.changed(claim.stock.dataset.id)
 
     def _tell_room(self) -> None:
-        intake, now_s, stall_s = self._core.intake, time.monotonic(), self._core.timing.stall_s
-        intake.room_bytes = 0 if now_s < self._paused_until_s else self.free_bytes - self._unsettled_bytes
+        downloads, now_s, stall_s = self._core.downloads, time.monotonic(), self._core.timing.stall_s
+        downloads.room_bytes = 0 if now_s < self._paused_until_s else self.free_bytes - self._unsettled_bytes
         waited_s = now_s - next(iter(self._writes.values())).arrived_s if self._writes else 0.0
-        intake.disk_behind = waited_s > stall_s / 2
+        downloads.disk_behind = waited_s > stall_s / 2
         if waited_s > 2 * stall_s:
             self._keeper.trouble("the store is too slow for what is arriving")
