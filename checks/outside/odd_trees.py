@@ -131,8 +131,8 @@ def strike(lab: Lab, dice: random.Random, is_over: Callable[[], bool]) -> None:
     while not is_over():
         mover = dice.choice([mover for site in SITES for mover in lab.names.movers(site)])
         pid, pause_s = lab.daemons.pid(mover), dice.uniform(0.2, 5)
-        helpers = [each for kind in processes_of(pid) for each in kind]
-        victims = dice.choice([[pid], helpers, dice.sample(helpers, min(1, len(helpers)))])
+        children = [each for kind in processes_of(pid) for each in kind]
+        victims = dice.choice([[pid], children, dice.sample(children, min(1, len(children)))])
         number = dice.choice([signal.SIGKILL, signal.SIGSTOP])
         print(f"{time.time():.1f} {number.name} {mover}: {'itself' if victims == [pid] else len(victims)}", flush=True)
         if victims == [pid] and number == signal.SIGKILL:
