@@ -84,6 +84,13 @@ def test_short_jobs_run_to_their_end_in_order_however_long_their_syncs_take() ->
     assert shares(turns_of(*jobs)) == dict.fromkeys(jobs[:MAX_SIDE_BY_SIDE], 1)
 
 
+def test_long_jobs_go_on_taking_turns_beside_a_crowd_of_short_ones() -> None:
+    short, long = [Job() for _ in range(64)], [long_job() for _ in range(4)]
+    found = shares(turns_of(*short, *long))
+    assert [found.get(job, 0) for job in long] == pytest.approx([1 / 4] * 4, abs=0.02)
+    assert [found.get(job, 0) for job in short[:MAX_SIDE_BY_SIDE]] == [1] * MAX_SIDE_BY_SIDE
+
+
 def test_a_promise_that_has_passed_or_was_given_up_goes_after_those_that_can_be_kept() -> None:
     story, (first, second, given_up) = Story(), (replace(DATA, id=digit * 64) for digit in "123")
     duties = Duty(first, (("r1", 5.0),)), Duty(second, (("r2", 60.0), ("r3", 9.0))), Duty(given_up, (("r4", 1),), False)

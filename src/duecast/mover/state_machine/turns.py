@@ -21,7 +21,7 @@ SLICE_S = 0.01
 """Turns are given out afresh this often."""
 BACKGROUND_SHARE = 0.15
 MAX_SIDE_BY_SIDE = 4
-"""Of the jobs with no promise, if all but one of them `can_share`."""
+"""Of the jobs with no promise, if all but one of them `can_share`. If they are all short, a long one runs too."""
 SHORT_STEPS = 200
 """A job keeps its turn for so many steps. Taking turns would only make all of a crowd of short jobs end last."""
 MAX_STARTED = 128
@@ -135,5 +135,7 @@ class Turns:
                 break
             if job not in blocked and (job.can_share or all(other.can_share for other in ready)):
                 ready.append(job)
+        if all(job.is_short for job in ready):  # or a long job would get one slice for each crowd of short ones
+            ready += [job for job in self._background if not job.is_short and job not in blocked][:1]
         self._on_credit = pressed and bool(ready)
         return blocked + ready
