@@ -104,3 +104,78 @@ time, and c4184bf accepted 162. Sites count on a third of the speed that they me
 cannot see a needless no.
 
 **What it does not try:** buckets, disks slower than their links, long round trips, and anything at full size.
+
+## 200 seeds on the rebuilt movers
+
+Run once, at 0c5d230, on 25 machines of 8 cores with two seeds at a time on each. **195 passed, and seeds 125, 148, 175,
+189 and 199 failed:** 13 of 23,494 destinations were late, and one publish waited 15.7 s. Every tree was right, no promise
+moved, and nothing moved without a yes. The next longest wait was 5.0 s, and there were 11 false alarms.
+
+| Use | Requests | Accepted | Bytes asked | Accepted | Late destinations |
+|---|---|---|---|---|---|
+| `asap` | 269 | 234 | 3.39 GB | 2.68 GB | 1 |
+| `bulk` | 317 | 206 | 18.7 GB | 10.3 GB | 0 |
+| `cancelled` | 373 | 311 | 5.27 GB | 3.59 GB | 0 |
+| `fan_out` | 107 | 83 | 1.94 GB | 1.64 GB | 0 |
+| `overlapping` | 620 | 538 | 9.34 GB | 7.24 GB | 0 |
+| `planned_work` | 185 | 161 | 2.34 GB | 1.45 GB | 0 |
+| `publishing` | 242 | 225 | 2.83 GB | 2.37 GB | 1 |
+| `removed` | 324 | 277 | 3.02 GB | 1.93 GB | 0 |
+| `rush` | 1,037 | 935 | 5.88 GB | 5.1 GB | 4 |
+| `shared_path` | 699 | 625 | 5.96 GB | 5.02 GB | 7 |
+| `small_datasets` | 63,132 | 12,037 | 114 MB | 20.1 MB | 0 |
+| `small_disk` | 559 | 175 | 12.8 GB | 4.32 GB | 0 |
+| `taken_offer` | 229 | 229 | 6.52 GB | 6.52 GB | 0 |
+| `tight` | 313 | 50 | 8.62 GB | 597 MB | 0 |
+| `tiny_files` | 408 | 272 | 4.7 GB | 3.15 GB | 0 |
+| `twins` | 138 | 124 | 3.37 GB | 2.85 GB | 0 |
+| All | 68,952 | 16,482 | 94.8 GB | 58.8 GB | 13 |
+
+To find the causes, we ran four of the failed seeds again on the same code, a number of times that was fixed beforehand,
+and sampled the CPU. The last two columns count failures.
+
+| Seed | What happened | CPU withheld by the host | Alone on 8 cores | Beside a copy of itself |
+|---|---|---|---|---|
+| 125 | A link of 80 Mbit/s carried about 40, in chunks of 75 kB. Two copies were 0.8 and 5.9 s late. | 17% | 0 of 4 | 1 of 4 |
+| 148 | Links of 40 Mbit/s all over a line of seven sites carried about 25 for 11 s. Five destinations were up to 1.2 s late. | 9% | 0 of 4 | 2 of 4 |
+| 189 | A link of 100 Mbit/s carried about 45, while its site also sent and received on one of 400. Five copies were late, and some had not landed when the search stopped waiting. | 5% | | |
+| 199 | Links of 160 Mbit/s carried 50 to 80 for 7 s, in chunks of 150 kB. One copy was 0.3 s late. | 1% | 2 of 3 | 4 of 4 |
+| 175 | A tree of 48 files took 15.7 s to publish, among about 650 datasets of 1 kB. | 28% | 0 of 4 | 1 of 4 |
+
+**The late copies have the old cause, and it is still not fixed: nothing books a mover's CPU for moving chunks.** In 148
+and 199 the slow link was seldom without an ask, and each of those seeds alone leaves under one of 8 cores idle at its
+peak. So "four cores for each seed" is too few for the heaviest. That explains the failures and excuses none: a site that
+is short of CPU says yes at its links' full rates. All four have slots of 6 s, the shortest that the search draws.
+Whether five failures against two means that the rebuilt movers are worse, one run of each cannot say.
+
+**A crowd of short jobs starved the long ones.** A job keeps its turn for 200 steps, and then gets 10 ms each time the
+queue comes round. With new short jobs arriving all the time, that took about 3 s. Publishing 48 files takes 350 steps
+or more, and in seed 175 eight larger publishes ended only after the crowd had. Now one long job runs beside the short
+ones. (The search takes any tree of up to 100 tiny files for small, though these were up to 1 MB each. We left it that strict.)
+
+With that change on top of 309bb12 (it is ffd4ae3 here), we ran the 89 seeds that have bursts once more, two at a time.
+**88 passed, and seed 50 failed,** which had passed before: one of 20,698 destinations was 2.5 s late. All its links sagged
+together, one of 100 Mbit/s to between 10 and 60, while the host withheld 15% of the CPU. That looks like the same cause, but
+its CPU was not sampled. Seeds 125, 148 and 199 passed this time, and so did 189 on each of four machines that it had
+to itself. Nothing was done for any of those four, so they are not fixed. The longest wait of all fell from 15.7 to 4.1 s, and the
+median of each seed's longest rose from 1.3 to 1.7 s. Seed 175 waited 2.2 s, but on a quieter machine, where it had passed before too. So
+the evidence for the change is its unit test, and this run shows only that it does little harm.
+
+The replay with 200 faults was not repeated on these machines: it wants 39 GB of disk, and they have 25.
+
+### Why bursts of tiny datasets are refused
+
+Only 19% were accepted. The booked cost that refuses them is `datasets_per_s`: here sites measure about 40 a second, and
+report a third of that. We ran the bursts of the first 12 seeds that have any, with nothing else, and divided that one cost:
+
+| Cost of a dataset | Accepted, of 9,112 | Late destinations |
+|---|---|---|
+| As it is | 2,906 | 0 of 3,680 |
+| A half | 3,635 | 0 of 4,740 |
+| A third, which leaves no margin | 4,653 | 0 of 5,973 |
+| A sixth | 5,930 | **367** of 7,415, all in one seed |
+
+So the cost is not simply overestimated. What a site measures is within a factor of two of where copies begin to be late,
+even with no other use, and the rest is the margin for a site that is also doing something else. Giving up all of it
+would gain 60%. We kept it, since the failures above show that these machines do run short of CPU. To accept many more,
+a dataset must become cheaper.
