@@ -145,6 +145,10 @@ reached 10 to 18 s. We have not traced where that time goes.
 
 ## What we got wrong
 
+- **A budget bounds only the work that is charged to it.** In the runs above the drain's dry run never answered. With 20,000 active
+  and nothing else going on, it had not ended after a minute: choosing whom to reroute looks at every promise, and was free. Now that it
+  is charged, the same dry run takes 17 s (1,303 moved, 7,450 hurt), and 500 requests meanwhile were all accepted within 0.9 s. That is
+  one run of `--phases drain`, on a shared machine. Repairs choose in the same way, but `turmoil` was not run again.
 - **We expected the searches to be the whole cost.** With deadlines of days a plan has 5,000 to 360,000 bookings. Every
   slot released a few of each plan's bookings, and so checked, saved and sent every plan again: 4 s of the leader's time,
   and 190 MB to each worker. A large plan now keeps its early work booked until that is 3% of it.

@@ -11,6 +11,7 @@ from duecast.model.dataset import Dataset
 from duecast.model.topology import Link, Site, Topology
 from duecast.model.units import GBPS
 from duecast.planner.admission.decide import admit, asap
+from duecast.planner.admission.reroute import book_rerouting
 from duecast.planner.budget import Budget
 from duecast.planner.graph.steiner import steiner_tree
 from duecast.planner.kernel import Ints
@@ -66,6 +67,18 @@ def test_a_no_changes_nothing_and_a_yes_breaks_nothing(seed: int) -> None:
             list(release(planner, set()))
             list(repair(planner, Budget(), after_fault=True))
         assert_sound(planner)
+
+
+def test_choosing_whom_to_reroute_counts_against_the_budget() -> None:
+    """Here nobody can be moved, so looking them over is all that the search does."""
+    planner, budget = planner_on("ab"), Budget(100)
+    assert all(ask(planner, str(number), Copy(0, [1], 10, 10)) for number in range(20))
+    dataset = Dataset("more", "data", 10_000 * SETTINGS.chunk_bytes, SETTINGS.chunk_bytes)
+    planner.holdings[dataset.id] = {0: dataset.whole}
+    promise = Promise(dataset.id, dataset, frozenset({1}), planner.first_round + 20)
+    planner.timetable.cover(planner.now_round, promise.end_round)
+    assert not book_rerouting(planner, promise, dataset.whole, [0], Limit.BOOKABLE, budget)
+    assert budget.exhausted
 
 
 def test_a_search_without_a_budget_reroutes_nobody_and_costs_the_next_search_nothing() -> None:

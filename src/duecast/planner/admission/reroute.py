@@ -20,6 +20,8 @@ BATCH = 4
 """How many are taken out before the blocked promise tries again."""
 MAX_PASSES = 3
 """How often they are all booked again. Each pass keeps the blocked promise off the links that the others lacked."""
+CANDIDATE_WORK = 30
+"""What it costs the budget to weigh one promise. Among many thousands, choosing costs more than rerouting."""
 
 
 def book_rerouting(
@@ -31,11 +33,11 @@ def book_rerouting(
         while len(ripped_up) < MAX_REROUTED and not budget.exhausted:
             cuts = narrow_cuts(planner, promise, planner.window(promise.end_round, limit), chunks)
             links, inside = (cuts[0].links.tolist(), cuts[0].inside) if cuts else (bottlenecks, frozenset[int]())
-            movable = _most_movable(planner, promise, set(links), inside, ripped_up)
+            movable = _most_movable(planner, promise, set(links), inside, ripped_up, budget)
             if not movable and not cuts:  # a link also runs full at the end if the one before it starts it late
                 backbone = planner.backbone
                 feeders = {each for link in links for each in backbone.links_into[backbone.tails[link]]}
-                movable = _most_movable(planner, promise, feeders, inside, ripped_up)
+                movable = _most_movable(planner, promise, feeders, inside, ripped_up, budget)
             if not movable:
                 break
             for other, blocking in movable:
@@ -69,17 +71,24 @@ def _book_again(planner: Planner, ripped_up: dict[Promise, Chunks], limit: Limit
 
 
 def _most_movable(
-    planner: Planner, promise: Promise, links: set[int], inside: frozenset[int], ripped_up: dict[Promise, Chunks]
+    planner: Planner,
+    promise: Promise,
+    links: set[int],
+    inside: frozenset[int],
+    ripped_up: dict[Promise, Chunks],
+    budget: Budget,
 ) -> list[tuple[Promise, Chunks]]:
     """The promises with most on these links that could cross later, or need not cross at all."""
     on_links = np.zeros(planner.timetable.links, np.bool_)
     on_links[list(links)] = True
     candidates = []
+    budget.spend(len(planner.promises))
     for other in planner.promises.values():
         if other.plan.first_round >= promise.end_round or links.isdisjoint(other.plan.routes):
             continue
         if other is promise or other in ripped_up or other.given_up:
             continue
+        budget.spend(CANDIDATE_WORK)
         bookings = other.plan.until(promise.end_round)
         bookings = bookings[on_links[bookings[:, LINK]] & (bookings[:, ROUND] >= planner.first_round)]
         gain_bytes = int((bookings[:, END] - bookings[:, FIRST]).sum()) * other.dataset.chunk_bytes
