@@ -11,6 +11,7 @@ from collections.abc import Callable, Sequence
 from contextlib import ExitStack, suppress
 from typing import Any, NamedTuple
 
+from duecast.net import tls
 from duecast.net.connections import ANONYMOUS_S, Accepted, Connections
 from duecast.net.transport import TlsTransport
 
@@ -155,7 +156,7 @@ async def _secure(
     loop = asyncio.get_running_loop()
     raw.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
     with ExitStack() as unless_done:
-        secured = unless_done.enter_context(context.wrap_socket(raw, server_side=True, do_handshake_on_connect=False))
+        secured = unless_done.enter_context(tls.wrap(raw, context))
         secured.getpeername()  # raises if the caller has left already, in which case it has not been wrapped
         if _has_hung_up(secured):
             raise ConnectionResetError("it gave up while it waited")

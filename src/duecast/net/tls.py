@@ -4,7 +4,9 @@ Peers are checked against that name and not against their address, so a mover ca
 """
 
 import asyncio
+import socket
 import ssl
+import traceback
 from contextlib import suppress
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Literal
@@ -62,6 +64,20 @@ def abort(transport: asyncio.WriteTransport) -> None:
     """On Python 3.11.2, which Debian 12 has, `abort` raises if the transport has been closed twice, as aiohttp does."""
     with suppress(AttributeError):
         transport.abort()
+
+
+def wrap(raw: socket.socket, context: ssl.SSLContext, server_name: str | None = None) -> ssl.SSLSocket:
+    """Takes the descriptor out of `raw`, and leaves the handshake to the caller. Without a name, this is the server.
+
+    If the connection has been reset, Python 3.11 raises without closing the socket that it has half made.
+    """
+    try:
+        return context.wrap_socket(raw, not server_name, do_handshake_on_connect=False, server_hostname=server_name)
+    except OSError as error:
+        for frame, _ in traceback.walk_tb(error.__traceback__):
+            if isinstance(half_made := frame.f_locals.get("self"), ssl.SSLSocket):
+                half_made.close()
+        raise
 
 
 def _context(protocol: int, folder: Path, own: tuple[Part, str] | None) -> ssl.SSLContext:

@@ -215,7 +215,7 @@ class _Lane:
         raw.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, MAX_FRAME_BYTES)
         name = None if self._sending else tls.identity("site", neighbour)
         context = _context(certificates, site, sending=self._sending, _issued_ns=issued_ns)
-        return context.wrap_socket(raw, self._sending, do_handshake_on_connect=False, server_hostname=name)
+        return tls.wrap(raw, context, name)
 
     def _shake_hands(self) -> None:
         """All at once, since each takes a round trip."""
