@@ -189,6 +189,17 @@ def test_two_stewards_that_sweep_one_removed_replica_put_none_of_it_back(
     assert not any((site.folder / "removed").iterdir())
 
 
+def test_a_new_steward_does_not_take_a_dataset_for_its_own_namesake(site: Site) -> None:
+    store, copy = site.steward()
+    store.remove(copy)
+    store.sweep()
+    site.mover()
+    store.become_steward((2, 1))
+    assert (found := store.reload(site.id))
+    assert fill(found, site.original).land(1.0)
+    assert Path(found.location).name == found.dataset.folder
+
+
 def test_a_steward_with_older_orders_shuts_nobody_out(site: Site) -> None:
     (late, _), (store, copy) = site.mover(), site.steward()
     with pytest.raises(Overtaken):

@@ -383,7 +383,8 @@ class DiskStore:
                 namesakes = self._namesakes[dataset.folder]
                 others = [(other, claim) for other, claim in namesakes.items() if other is not copy]
                 is_taken = any(claim == name or other.home.has_written_to(name) for other, claim in others)
-                may_be_taken = name == dataset.folder and any(each[:12] == dataset.id[:12] for each in self._unread)
+                unread = self._unread - {dataset.id}
+                may_be_taken = name == dataset.folder and any(each[:12] == dataset.id[:12] for each in unread)
                 if not is_taken and (name in present or not may_be_taken):
                     namesakes[copy] = name
                     break
